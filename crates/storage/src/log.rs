@@ -308,7 +308,7 @@ impl Log {
     /// Like [`Self::advance_watermark`], but durably. Recovery then takes no batch so far for a torn write.
     pub fn sync_watermark(&mut self) -> Result<()> {
         #[cfg(any(test, feature = "fault-injection"))]
-        if self.shared.disk.faults.is_sync_skipped.load(std::sync::atomic::Ordering::Relaxed) {
+        if self.shared.disk.faults.is_sync_skipped.load(Ordering::Relaxed) {
             // A watermark would reveal the loss, which the deliberate bug must leave to the checker.
             return Ok(());
         }

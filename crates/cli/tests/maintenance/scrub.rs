@@ -3,6 +3,8 @@
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use epochstore_client::Pool;
+use epochstore_local_cluster::SERVER_KEY_FILE_NAME;
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Request, StripeLocation, StripeScope, StripeShape,
 };
@@ -140,7 +142,8 @@ async fn damage_that_a_holder_has_recorded_is_repaired_after_a_restart_of_all_se
     let expected = test.fetch_fragment(scope, &stripe, 7).await.unwrap();
     corrupt_fragment(&test, scope, &stripe, 7).await;
     let request = FragmentRequest::RecordDamage(FragmentId { stripe: stripe.id, index: 7 });
-    test.pool.get_session().call_holder(stripe.holders[7], scope, request, Default::default()).await.unwrap();
+    let server = Pool::connect(test.cluster.get_pool_path().with_file_name(SERVER_KEY_FILE_NAME)).await.unwrap();
+    server.get_session().call_holder(stripe.holders[7], scope, request, Default::default()).await.unwrap();
     test.cluster.stop().unwrap();
     test.start_servers();
     test.settle_and_audit().await;

@@ -211,14 +211,14 @@ fn large_and_numerous_replicas_are_recovered() {
 }
 
 #[test]
-fn a_small_commit_takes_one_sync_and_no_read() {
+fn a_small_commit_takes_one_sync_for_its_batch_one_for_the_watermark_and_no_read() {
     let fixture = Fixture::new();
     let (target, _) = fixture.open_target();
     let mut replica = create_replica(&target, 0, Bytes::new());
     let before = target.get_status();
     append_record(&target, &mut replica, generate_bytes(1, 300));
     let after = target.get_status();
-    assert_eq!((after.sync_count - before.sync_count, after.device_read_bytes), (1, before.device_read_bytes));
+    assert_eq!((after.sync_count - before.sync_count, after.device_read_bytes), (2, before.device_read_bytes));
 }
 
 #[test]
@@ -229,7 +229,9 @@ fn zeros_ahead_of_small_commits_at_most_double_the_writes_and_lose_no_record() {
     let mut replica = create_replica(&target, 0, Bytes::new());
     let before = target.get_status();
     (0..COMMIT_COUNT).for_each(|seed| append_record(&target, &mut replica, generate_bytes(seed, 300)));
-    let block_count = (target.get_status().device_write_bytes - before.device_write_bytes) / BLOCK_BYTES as u64;
+    // Each commit also writes one block of the superblock.
+    let block_count =
+        (target.get_status().device_write_bytes - before.device_write_bytes) / BLOCK_BYTES as u64 - COMMIT_COUNT;
     assert!((COMMIT_COUNT * 3 / 2..=COMMIT_COUNT * 2).contains(&block_count), "block_count={block_count}");
     drop(target);
     assert!(fixture.open_target().1 == [replica]);
