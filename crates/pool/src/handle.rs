@@ -142,6 +142,17 @@ impl PoolNode {
         self.node.view.get_state().publication.stamp.lineage
     }
 
+    /// Returns the version of the current map, and the branch of the pool's history that has issued it.
+    pub fn get_map_origin(&self) -> (MapVersion, u64) {
+        let known = self.node.view.get_state().publication.get_branched_versions();
+        (known.versions.map, known.map_branch)
+    }
+
+    /// Returns whether the current map descends from an earlier result of [`Self::get_map_origin`].
+    pub fn descends_from_map(&self, version: MapVersion, branch: u64) -> bool {
+        self.node.view.get_state().publication.get_history().contains_map(version, branch)
+    }
+
     /// Returns the pool time, which has started by the registration.
     pub fn get_clock(&self) -> &SharedClock {
         &self.node.timekeeper.clock

@@ -30,7 +30,7 @@ use self::condition::DeviceHealth;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::inventory_reports::InventoryReporter;
 pub(crate) use self::ownership::{Ownership, find_common_lineage};
-pub(crate) use self::replicas::{ReplicaStore, locate_host};
+pub(crate) use self::replicas::{ReplicaMoves, ReplicaStore, locate_host};
 pub(crate) use self::selection::TargetSelector;
 use crate::config::{POOL_DIRECTORY_NAME, ServerConfig};
 
@@ -88,14 +88,16 @@ pub(crate) struct RecoveredDevices {
     pub(crate) devices: Devices,
     /// The replicas of the groups that each active device hosts.
     pub(crate) replicas: Vec<Vec<RecoveredReplica>>,
+    /// They must wait for [`Ownership::confirm_owner`], and precede any other write of a replica.
+    pub(crate) replica_moves: ReplicaMoves,
     /// The index of the active device with the pool service's files.
     pub(crate) pool_device_index: usize,
     pub(crate) ownership: Ownership,
 }
 
 impl Devices {
-    /// Recovers all directories but those in `failed`, in parallel. It then moves the index replicas and the pool
-    /// service's files to the devices that use them from now on.
+    /// Recovers all directories but those in `failed`, in parallel. It then moves the pool service's files to the
+    /// device that uses them from now on.
     pub(crate) fn open(
         config: &ServerConfig,
         pool: PoolId,
@@ -140,8 +142,8 @@ impl Devices {
         let ownership =
             Ownership::verify_devices(&devices, &replicas, config.get_advertised_address(), &create_node_options)?;
         let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;
-        let replicas = replicas::distribute_replicas(&devices, replicas)?;
-        Ok(RecoveredDevices { devices, replicas, pool_device_index, ownership })
+        let (replicas, replica_moves) = replicas::distribute_replicas(&devices, replicas);
+        Ok(RecoveredDevices { devices, replicas, replica_moves, pool_device_index, ownership })
     }
 
     /// Returns the active devices, and then the draining ones.

@@ -105,7 +105,7 @@ fn create_node_options(
 }
 
 async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: RecoveredDevices) -> Result<(), Failure> {
-    let RecoveredDevices { devices, replicas, pool_device_index, ownership } = recovered;
+    let RecoveredDevices { devices, replicas, replica_moves, pool_device_index, ownership } = recovered;
     // The node registers as soon as it starts, and groups then wait for this server.
     let decode_replicas =
         |replicas: Vec<_>| replicas.into_iter().map(|replica| DecodedReplica::new(&replica)).collect();
@@ -136,7 +136,8 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
     tracing::info!(listen = %config.listen, %metrics_address, target_count = devices.active.len(), "listening");
 
     let start_data_plane = async {
-        ownership.confirm_owner(&devices, node.wait_for_registration().await?.server, node.get_lineage())?;
+        ownership.confirm_owner(&devices, &node, node.wait_for_registration().await?.server)?;
+        replica_moves.execute_moves(&devices).await;
         let (credential, scrub_interval) = (key.credential, config.get_scrub_interval());
         let plane = DataPlane::start(
             node.clone(),

@@ -77,6 +77,10 @@ pub struct LogPosition {
 pub struct DirectoryOwner {
     /// Differs between pools that were formatted with the same key.
     pub pool_lineage: u64,
+    /// The map of the server's last registration with this directory.
+    pub map_version: MapVersion,
+    /// Tells that map from one with the same version that a restored pool has issued.
+    pub map_branch: u64,
     /// The server's address in the pool map, which has at most 255 bytes.
     pub address: String,
 }
@@ -231,6 +235,8 @@ impl Superblock {
             body.put_u32_le(self.watermark.offset);
             if let Some(owner) = &self.owner {
                 body.put_u64_le(owner.pool_lineage);
+                body.put_u64_le(owner.map_version.0);
+                body.put_u64_le(owner.map_branch);
                 body.put_slice(owner.address.as_bytes());
             }
         })
@@ -247,7 +253,12 @@ impl Superblock {
         let identity = Identity::decode(&mut body)?;
         let watermark = LogPosition { generation: decode_generation(&mut body)?, offset: body.try_get_u32_le().ok()? };
         let owner = match body.try_get_u64_le() {
-            Ok(pool_lineage) => Some(DirectoryOwner { pool_lineage, address: str::from_utf8(body).ok()?.to_owned() }),
+            Ok(pool_lineage) => Some(DirectoryOwner {
+                pool_lineage,
+                map_version: MapVersion(body.try_get_u64_le().ok()?),
+                map_branch: body.try_get_u64_le().ok()?,
+                address: str::from_utf8(body).ok()?.to_owned(),
+            }),
             Err(_) => None,
         };
         Some(Self { identity, watermark, owner })

@@ -288,10 +288,10 @@ impl Log {
 
     /// Stores the directory's owner if it is new.
     pub fn store_owner(&mut self) -> Result<()> {
-        if self.superblock.superblock.owner.is_none()
-            && let Some(owner) = self.shared.owner.get()
-        {
-            self.superblock.superblock.owner = Some(owner.clone());
+        let owner = self.shared.owner.lock();
+        if *owner != self.superblock.superblock.owner {
+            self.superblock.superblock.owner.clone_from(&owner);
+            drop(owner);
             self.rewrite_superblock()?;
         }
         Ok(())

@@ -47,7 +47,7 @@ pub struct Shared {
     pub reader: Reader,
     pub access: AccessState,
     /// The writer stores it before its next batch.
-    pub owner: OnceLock<DirectoryOwner>,
+    pub owner: Mutex<Option<DirectoryOwner>>,
     pub inventory: Mutex<Inventory>,
     pub queues: Mutex<Queues>,
     pub work_queued: Condvar,
@@ -63,8 +63,6 @@ pub struct Shared {
     pub is_renewal_requested: AtomicBool,
     /// Whether the file system refuses new segments. A quota or a lack of inodes does not show in its free space.
     pub is_allocation_refused: AtomicBool,
-    /// Whether replica records wait for a segment that cannot be allocated.
-    pub is_waiting_for_space: AtomicBool,
     /// Since when the writer has had work without completing any.
     pub busy_since: Mutex<Option<Instant>>,
     pub commit_latency_microseconds: AtomicU64,
@@ -90,7 +88,7 @@ impl Shared {
             disk,
             reader,
             access: AccessState::default(),
-            owner: OnceLock::new(),
+            owner: Mutex::default(),
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),
             work_queued: Condvar::new(),
@@ -100,7 +98,6 @@ impl Shared {
             space_changed: Notify::new(),
             is_renewal_requested: AtomicBool::new(false),
             is_allocation_refused: AtomicBool::new(false),
-            is_waiting_for_space: AtomicBool::new(false),
             busy_since: Mutex::new(None),
             commit_latency_microseconds: AtomicU64::new(0),
             commit_observer: OnceLock::new(),

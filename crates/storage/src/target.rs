@@ -97,9 +97,7 @@ impl Target {
         let recovered = pollster::block_on(tokio::task::unconstrained(recover_target(&disk, &reader, options)))?;
         let shared = Arc::new(Shared::new(disk, reader, recovered.inventory, options.capacity_bytes, tuning)?);
         let directory_id = recovered.log.superblock.superblock.identity.directory_id;
-        if let Some(owner) = &recovered.log.superblock.superblock.owner {
-            shared.owner.get_or_init(|| owner.clone());
-        }
+        shared.owner.lock().clone_from(&recovered.log.superblock.superblock.owner);
         let log = Log::new(Arc::clone(&shared), recovered.log);
         let damage_file = DamageFile::load(&shared.disk, directory_id, &mut shared.inventory.lock())?;
         let writer = Writer::new(Arc::clone(&shared), log, ReplicaQueue::new(recovered.states), damage_file);
@@ -449,13 +447,13 @@ impl Target {
     }
 
     /// Returns the server whose data the directory holds, if it names one.
-    pub fn get_owner(&self) -> Option<&DirectoryOwner> {
-        self.shared.owner.get()
+    pub fn get_owner(&self) -> Option<DirectoryOwner> {
+        self.shared.owner.lock().clone()
     }
 
-    /// Gives the directory an owner unless it has one. That becomes durable before any later write.
+    /// Sets the directory's owner. That becomes durable before any later write.
     pub fn assign_owner(&self, owner: &DirectoryOwner) {
-        self.shared.owner.get_or_init(|| owner.clone());
+        *self.shared.owner.lock() = Some(owner.clone());
         self.shared.signal_writer(|_| ());
     }
 
@@ -505,11 +503,6 @@ impl Target {
     /// Returns how long the current write has made no progress, or zero if there is none.
     pub fn get_stall_duration(&self) -> Duration {
         self.shared.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
-    }
-
-    /// Returns whether replica writes wait because the file system is full.
-    pub fn is_waiting_for_space(&self) -> bool {
-        self.shared.is_waiting_for_space.load(Ordering::Relaxed)
     }
 
     /// Returns the totals from which the speed of the device follows.

@@ -111,9 +111,7 @@ impl Writer {
 
             let next_commit = has_work.then(|| if is_blocked { now + ALLOCATION_RETRY_INTERVAL } else { now });
             let background_deadline = if is_closing { None } else { self.run_background_step(now)? };
-            let is_waiting_for_space = is_blocked && !self.replicas.is_empty();
-            self.shared.is_waiting_for_space.store(is_waiting_for_space, Ordering::Relaxed);
-            if !is_waiting_for_space {
+            if !is_blocked || self.replicas.is_empty() {
                 *self.shared.busy_since.lock() = None;
             }
             self.wait_for_work(next_commit.into_iter().chain(background_deadline).min());

@@ -1,13 +1,14 @@
 //! Verifies that all data directories belong to this server in one pool, before a replica moves or a file is deleted.
 //!
 //! A target refuses another server's address by itself. This module compares what needs several directories, or the pool:
-//! the lineage, which tells apart two pools with the same key, and the owner of a directory that names none.
+//! the lineage, which tells apart two pools with the same key, the history, which a restored backup discards, and the
+//! owner of a directory that names none.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use epochstore_group::DecodedReplica;
-use epochstore_pool::{PoolNodeOptions, StoredData, find_foreign_entry};
+use epochstore_pool::{PoolNode, PoolNodeOptions, StoredData, find_foreign_entry};
 use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId};
 use epochstore_storage::{DirectoryOwner, TargetOptions, read_directory_format};
 
@@ -18,19 +19,20 @@ use crate::config::POOL_DIRECTORY_NAME;
 pub(crate) struct Ownership {
     pub(crate) stored_data: StoredData,
     address: String,
+    has_stored_map: bool,
     /// For each directory that names no owner, the servers that all of its index replicas name.
     possible_owners: Vec<(PathBuf, BTreeSet<ServerId>)>,
 }
 
 impl Ownership {
-    /// Compares the open devices, given with their `replicas`. Empty ones get the owner of the others.
+    /// Compares the open devices, given with their `replicas`.
     pub(super) fn verify_devices(
         devices: &Devices,
         replicas: &[Vec<RecoveredReplica>],
         address: String,
         create_node_options: impl Fn(&Device) -> PoolNodeOptions,
     ) -> Result<Self, Failure> {
-        let (mut lineages, mut possible_owners, mut empty_devices) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut lineages, mut possible_owners) = (Vec::new(), Vec::new());
         let mut format_obstacle = devices.failed.first().map(|failed| format!("{} has failed", failed.directory));
         let mut stored_server = None;
         for (device, replicas) in devices.iter_open().zip(replicas) {
@@ -42,32 +44,43 @@ impl Ownership {
             }
             match target.get_owner() {
                 Some(owner) => lineages.push((directory, owner.pool_lineage)),
-                None if replicas.is_empty() && target.get_status().fragment_count == 0 => {
-                    empty_devices.push(device);
-                    continue;
-                }
+                None if replicas.is_empty() && target.get_status().fragment_count == 0 => continue,
                 None => possible_owners.push((directory.clone(), find_common_servers(replicas))),
             }
             format_obstacle = Some(format!("{} has the data of a pool", directory.display()));
         }
         let lineage = find_common_lineage(lineages)?;
-        let ownership = Self { stored_data: StoredData { lineage, format_obstacle }, address, possible_owners };
+        let ownership = Self {
+            stored_data: StoredData { lineage, format_obstacle },
+            address,
+            has_stored_map: stored_server.is_some(),
+            possible_owners,
+        };
         stored_server.map_or(Ok(()), |server| ownership.check_server(server))?;
-        // They get index replicas before the registration.
-        lineage.into_iter().for_each(|lineage| ownership.assign_owner(empty_devices.iter().copied(), lineage));
         Ok(ownership)
     }
 
-    /// Names the owner in all directories, once the pool of `lineage` has registered this process as `server`.
-    pub(crate) fn confirm_owner(&self, devices: &Devices, server: ServerId, lineage: u64) -> Result<()> {
+    /// Completes the verification once `node` has registered as `server`, and then names the owner in all directories.
+    pub(crate) fn confirm_owner(&self, devices: &Devices, node: &PoolNode, server: ServerId) -> Result<()> {
         self.check_server(server)?;
-        self.assign_owner(devices.iter_open(), lineage);
+        // By deleting the stored map, an operator accepts the pool's history.
+        for Device { directory, target } in devices.iter_open().filter(|_| self.has_stored_map) {
+            if let Some(owner) =
+                target.get_owner().filter(|owner| !node.descends_from_map(owner.map_version, owner.map_branch))
+            {
+                return Err(Error::InvalidArgument(format!(
+                    "data directory {} was last used under map_version={}, in a history that this pool has discarded, for \
+                     example by the restoration of a backup; empty it, or remove it from the configuration",
+                    directory.display(),
+                    owner.map_version
+                )));
+            }
+        }
+        let (map_version, map_branch) = node.get_map_origin();
+        let owner =
+            DirectoryOwner { pool_lineage: node.get_lineage(), map_version, map_branch, address: self.address.clone() };
+        devices.iter_open().for_each(|device| device.target.assign_owner(&owner));
         Ok(())
-    }
-
-    fn assign_owner<'a>(&self, devices: impl Iterator<Item = &'a Device>, pool_lineage: u64) {
-        let owner = DirectoryOwner { pool_lineage, address: self.address.clone() };
-        devices.for_each(|device| device.target.assign_owner(&owner));
     }
 
     fn check_server(&self, server: ServerId) -> Result<()> {

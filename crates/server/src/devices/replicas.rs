@@ -5,15 +5,14 @@
 //! the group protocol removes whichever are obsolete.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::Arc;
 
 use epochstore_group::{DecodedReplica, find_newest_replica};
-use epochstore_protocol::{Error, GroupId, RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
+use epochstore_protocol::{GroupId, RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
+use futures::future::join_all;
+use tokio::sync::oneshot;
 
-use super::{Devices, Failure, TargetSelector};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use super::{Devices, TargetSelector};
 
 type Writes = Vec<(ReplicaKey, ReplicaWrite)>;
 
@@ -22,11 +21,26 @@ pub(crate) fn locate_host(group: GroupId, target_count: usize) -> usize {
     usize::from(group.0) % target_count
 }
 
-/// Takes the replicas of each open device, and returns those of each active one.
+/// The writes to each open device that leave every replica only on the device that hosts its group.
+pub(crate) struct ReplicaMoves {
+    additions: Vec<Writes>,
+    removals: Vec<Writes>,
+}
+
+impl ReplicaMoves {
+    /// The sources keep their copies if a destination fails. Its groups then move as after any failure.
+    pub(crate) async fn execute_moves(self, devices: &Devices) {
+        if write_durably(devices, self.additions).await {
+            write_durably(devices, self.removals).await;
+        }
+    }
+}
+
+/// Takes the replicas of each open device, and returns those of each active one. It writes nothing.
 pub(super) fn distribute_replicas(
     devices: &Devices,
     recovered: Vec<Vec<RecoveredReplica>>,
-) -> Result<Vec<Vec<RecoveredReplica>>, Failure> {
+) -> (Vec<Vec<RecoveredReplica>>, ReplicaMoves) {
     let (mut additions, mut removals) = (vec![Writes::new(); recovered.len()], vec![Writes::new(); recovered.len()]);
     let mut copies_by_key = BTreeMap::<ReplicaKey, (Vec<usize>, Vec<RecoveredReplica>)>::new();
     for (device_index, replicas) in recovered.into_iter().enumerate() {
@@ -48,29 +62,21 @@ pub(super) fn distribute_replicas(
         }
         hosted[host_index].push(replica);
     }
-    write_durably(devices, additions)?;
-    write_durably(devices, removals)?;
-    Ok(hosted)
+    (hosted, ReplicaMoves { additions, removals })
 }
 
-fn write_durably(devices: &Devices, writes_by_device: Vec<Writes>) -> Result<(), Failure> {
+/// Returns false if a device goes out of service first. One that is full does so like one that hangs.
+async fn write_durably(devices: &Devices, writes_by_device: Vec<Writes>) -> bool {
     let batches = devices.iter_open().zip(writes_by_device).filter(|(_, writes)| !writes.is_empty());
-    let completions = Vec::from_iter(batches.map(|(device, writes)| {
-        let (sender, receiver) = mpsc::channel();
+    let completions = batches.map(async |(device, writes)| {
+        let ((sender, receiver), mut conditions) = (oneshot::channel(), devices.selector.watch_conditions());
         device.target.write_replicas(writes, move || _ = sender.send(()));
-        (device, receiver)
-    }));
-    for (device, receiver) in completions {
-        while receiver.recv_timeout(POLL_INTERVAL).is_err() {
-            let describe_shortage = || Error::NoSpace("the file system has no room for the index replicas".to_owned());
-            if let Some(error) =
-                device.target.get_failure().or(device.target.is_waiting_for_space().then(describe_shortage))
-            {
-                return Err(device.attribute_error(error));
-            }
+        tokio::select! {
+            Ok(()) = receiver => true,
+            _ = conditions.wait_for(|_| !device.target.is_open()) => false,
         }
-    }
-    Ok(())
+    });
+    !join_all(completions).await.contains(&false)
 }
 
 /// The stored replicas of one group host, which follow the most suitable device.

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, RecoveredReplica, ReplicaWrite};
+use epochstore_protocol::{Error, MapVersion, RecoveredReplica, ReplicaWrite};
 use pollster::block_on;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -266,7 +266,10 @@ fn a_scrub_does_not_reuse_the_superblock_file_of_another_running_target() {
 fn the_directory_of_another_server_is_refused_unchanged_despite_one_damaged_file() {
     for damaged_name in ["spare", "superblock", "owner"] {
         let mut fixture = Fixture::new();
-        let (target, owner) = (fixture.open_target().0, DirectoryOwner { pool_lineage: 3, address: "a:1".into() });
+        let (target, owner) = (
+            fixture.open_target().0,
+            DirectoryOwner { pool_lineage: 3, map_version: MapVersion(4), map_branch: 5, address: "a:1".into() },
+        );
         target.assign_owner(&owner);
         store_fragments(&target, 0..1, 10);
         drop(target);
@@ -281,7 +284,7 @@ fn the_directory_of_another_server_is_refused_unchanged_despite_one_damaged_file
 
         fixture.options.server_address = Some("a:1".into());
         let (target, _) = fixture.open_target();
-        assert_eq!(target.get_owner(), Some(&owner));
+        assert_eq!(target.get_owner(), Some(owner));
         assert!(target.was_directory_consistent());
         verify_fragments(&target, 0..1, 10);
     }
