@@ -10,7 +10,7 @@ could take. A start waited for space without a bound.
 
 **Fix.** Twice the log stays allocated as free segments. A refused allocation makes the file system count as full until
 the spare file is back, and that file takes no fragments. A disk that cannot store the replicas that a start moves
-counts as failed.
+is suspended.
 
 **Rejected.** Releasing one large file when needed: the other process would take its blocks.
 

@@ -47,7 +47,9 @@ def check_behaviour(pool):
     servers.start_servers(range(pool.server_count))
     pool.run_command("wait", "--timeout", 15, check=False)
     with ThreadPoolExecutor(ARRAY_COUNT) as executor:
-        results = executor.map(lambda index: pool.run_command("get", f"run/array-{index}", check=False), range(ARRAY_COUNT))
+        results = executor.map(
+            lambda index: pool.run_command("get", f"run/array-{index}", check=False), range(ARRAY_COUNT)
+        )
     wrong_texts = [result.stdout or result.stderr[:25] for result in results if result.stdout != "current"]
     assert_true(
         not wrong_texts,

@@ -15,6 +15,7 @@ use crate::{Error, Pool, Result};
 
 /// How long a revocation or a new quota waits for a server that the map lists as reachable.
 const DISTRIBUTION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Pool {
     /// Creates a pool on running servers that belong to none yet. Without `group_count`, it follows from the server
@@ -165,19 +166,36 @@ impl Pool {
         self.call_all_servers(&Request::Scrub, "scrub").await
     }
 
-    /// Sends a long-running request to every reachable server, and waits for all answers.
+    /// Sends a long-running request to every reachable server, and waits for all answers or for the failure of one.
     pub(crate) async fn call_all_servers(&self, request: &Request, operation: &str) -> Result<()> {
         let placement = self.get_session().refresh_map().await?;
         // Separate connections, because the session treats a long silence as a failure of the server.
         let connector = Connector::new(self.get_session().get_credential().clone());
         let reachable = placement.get_map().iter_servers().filter(|(_, entry)| entry.is_reachable());
+        let servers = Vec::from_iter(reachable);
+        let wait_for_failure = async {
+            loop {
+                tokio::time::sleep(MAP_POLL_INTERVAL).await;
+                let current = self.get_session().refresh_map().await?;
+                let is_reachable =
+                    |server| current.get_map().get_server(server).is_some_and(|entry| entry.is_reachable());
+                if let Some((server, _)) = servers.iter().find(|(server, _)| !is_reachable(*server)) {
+                    return Err(Error::Unavailable(format!(
+                        "server {server} was marked down or excluded during the {operation}"
+                    )));
+                }
+            }
+        };
         let requests =
-            reachable.map(|(server, entry)| {
+            servers.iter().map(|(server, entry)| {
                 let reply = connector.send_request(&entry.address, request, Payload::new());
                 async move {
                     reply.await.map_err(|error| add_context(error.into(), &format!("{operation} of server {server}")))
                 }
             });
-        run_requests(requests.collect()).await.map(drop)
+        tokio::select! {
+            result = run_requests(requests.collect()) => result.map(drop),
+            result = wait_for_failure => result,
+        }
     }
 }
