@@ -177,30 +177,42 @@ impl Log {
     pub fn allocate_spare(&mut self) {
         self.has_spare =
             self.has_spare || self.shared.disk.open_for_writing(FileId::Spare, SEGMENT_BYTES_MIN.into()).is_ok();
-        if self.has_spare && self.shared.is_allocation_refused.swap(false, Ordering::Relaxed) {
-            self.shared.space_changed.notify_waiters();
-        }
     }
 
-    /// Adds a free segment unless there are enough for a restart. Returns whether it has added one.
-    pub fn extend_restart_reserve(&mut self, now: Instant) -> Result<bool> {
-        let space = self.shared.get_space();
-        let missing_bytes = space.get_restart_bytes().saturating_sub(space.free_bytes);
-        let capacity_bytes =
-            space.capacity_bytes.unwrap_or(u64::MAX).saturating_sub(space.used_bytes + space.free_bytes);
-        let segment_bytes =
-            space.choose_segment_bytes(u32::try_from(missing_bytes / 4).unwrap_or(u32::MAX), &self.shared.tuning);
-        if missing_bytes == 0 || capacity_bytes.min(space.file_system.available_bytes) < segment_bytes.into() {
-            return Ok(false);
+    /// Takes one step towards a complete allocated reserve, and returns when to call this again. After a refused
+    /// allocation, the file system counts as full until the reserve is complete.
+    pub fn extend_reserve(&mut self, now: Instant) -> Result<Option<Instant>> {
+        let was_refused = self.shared.is_allocation_refused.load(Ordering::Relaxed);
+        if was_refused {
+            self.allocate_spare();
+            if !self.has_spare {
+                return Ok(Some(now + RETRY_INTERVAL));
+            }
         }
-        let Some((pin, _)) = self.create_segment(segment_bytes)? else { return Ok(false) };
-        self.shared.inventory.lock().segments.add_free(FreeSegment {
-            pin,
-            segment_bytes,
-            is_erased: true,
-            freed_at: now,
-        });
-        Ok(true)
+        let space = self.shared.get_nominal_space();
+        let reserve_bytes = space.get_allocated_reserve();
+        let quarter_bytes = u32::try_from(reserve_bytes.next_power_of_two() / 4).unwrap_or(u32::MAX);
+        let segment_bytes = space.choose_segment_bytes(quarter_bytes, &self.shared.tuning);
+        if space.free_bytes >= reserve_bytes || space.get_unallocated_bytes() < segment_bytes.into() {
+            if was_refused {
+                self.shared.is_allocation_refused.store(false, Ordering::Relaxed);
+                self.shared.space_changed.notify_waiters();
+            }
+            return Ok(None);
+        }
+        for segment_bytes in [segment_bytes, SEGMENT_BYTES_MIN] {
+            if let Some((pin, _)) = self.create_segment(segment_bytes)? {
+                self.shared.inventory.lock().segments.add_free(FreeSegment {
+                    pin,
+                    segment_bytes,
+                    is_erased: true,
+                    freed_at: now,
+                });
+                return Ok(Some(now));
+            }
+        }
+        self.shared.is_allocation_refused.store(true, Ordering::Relaxed);
+        Ok(Some(now + RETRY_INTERVAL))
     }
 
     /// Opens the segment with the next slot. Returns `None` if the file system is full.
@@ -335,7 +347,7 @@ impl Log {
     }
 
     /// Deletes the oldest free segment if it has expired. Returns when to call this again. The last one and those
-    /// for a restart are kept, so that replica records have room when another process fills the file system.
+    /// of the reserve are kept, so that replica records have room when another process fills the file system.
     pub fn delete_free_segment(&mut self, now: Instant) -> Result<Option<Instant>> {
         let space = self.shared.get_space();
         let retention =
@@ -344,7 +356,7 @@ impl Log {
         let lists = [true, false].map(|is_erased| inventory.segments.get_free(is_erased));
         let oldest = lists.iter().filter_map(|list| list.front()).min_by_key(|free| free.freed_at);
         let Some(oldest) = oldest.filter(|_| lists[0].len() + lists[1].len() > 1) else { return Ok(None) };
-        if space.free_bytes < space.get_restart_bytes() + u64::from(oldest.segment_bytes) {
+        if space.free_bytes < space.get_allocated_reserve() + u64::from(oldest.segment_bytes) {
             return Ok(None);
         }
         let (expiry, is_erased) = (oldest.freed_at + retention, oldest.is_erased);

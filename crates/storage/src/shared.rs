@@ -118,12 +118,18 @@ impl Shared {
     }
 
     pub fn get_space(&self) -> Space {
+        let mut space = self.get_nominal_space();
+        if self.is_allocation_refused.load(Ordering::Relaxed) {
+            space.file_system.total_bytes -= std::mem::take(&mut space.file_system.available_bytes);
+        }
+        space
+    }
+
+    /// Returns the space as the file system reports it.
+    pub fn get_nominal_space(&self) -> Space {
         let staged_bytes = self.staged_bytes.load(Ordering::Relaxed);
         let queued_record_bytes = self.queued_record_bytes.load(Ordering::Relaxed);
-        let mut file_system = self.get_file_system_space(FILE_SYSTEM_SPACE_LIFETIME);
-        if self.is_allocation_refused.load(Ordering::Relaxed) {
-            file_system.total_bytes -= std::mem::take(&mut file_system.available_bytes);
-        }
+        let file_system = self.get_file_system_space(FILE_SYSTEM_SPACE_LIFETIME);
         let inventory = self.inventory.lock();
         Space {
             capacity_bytes: self.capacity_bytes,

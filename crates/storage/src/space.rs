@@ -129,10 +129,19 @@ impl Space {
         self.iter_limits().map(get_level).max().unwrap_or_default()
     }
 
-    /// Returns the bytes of free segments that a restart needs besides the spare file. It stores a new image of every
-    /// replica before it removes the old one. They are part of the replica reserve.
-    pub fn get_restart_bytes(&self) -> u64 {
-        (2 * self.replica_bytes).saturating_sub(SEGMENT_BYTES_MIN.into())
+    /// Returns the part of the reserve that is kept as free segments, besides the spare file. A restart stores a new image
+    /// of every replica before it removes the old one. Without a capacity there may be an invisible quota, at which
+    /// compaction must still be able to empty a segment.
+    pub fn get_allocated_reserve(&self) -> u64 {
+        let compaction_bytes =
+            self.capacity_bytes.map_or((self.used_bytes / 4).min(FILE_SYSTEM_RESERVE_BYTES_MIN), |_| 0);
+        (2 * self.replica_bytes).max(compaction_bytes).saturating_sub(SEGMENT_BYTES_MIN.into())
+    }
+
+    /// Returns by how much the files may grow.
+    pub fn get_unallocated_bytes(&self) -> u64 {
+        let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
+        capacity_bytes.saturating_sub(self.used_bytes + self.free_bytes).min(self.file_system.available_bytes)
     }
 
     fn get_file_system_reserve(&self) -> u64 {

@@ -161,12 +161,7 @@ impl Writer {
             self.log.allocate_spare();
             self.log.erase_free_segment(now)?
         };
-        let allocation_deadline = if self.shared.is_allocation_refused.load(Ordering::Relaxed) {
-            self.log.allocate_spare();
-            Some(now + ALLOCATION_RETRY_INTERVAL)
-        } else {
-            self.log.extend_restart_reserve(now)?.then_some(now)
-        };
+        let allocation_deadline = self.log.extend_reserve(now)?;
         let deadlines =
             [idle_deadline, allocation_deadline, self.log.delete_free_segment(now)?, self.compactor.run_step(now)];
         Ok(deadlines.into_iter().flatten().min())
