@@ -26,6 +26,7 @@ struct Downtime {
     change_time: Instant,
     /// Present while the server is down.
     rebuild_time: Option<Instant>,
+    is_start_unknown: bool,
 }
 
 /// The servers that this process has seen down. Every server has one, so a failover does not restart a delay.
@@ -41,11 +42,16 @@ impl DowntimeTable {
         self.servers.get(&server)?.rebuild_time
     }
 
+    /// Returns whether `server` has been down since before this process started, and so for any length of time.
+    pub fn is_start_unknown(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|downtime| downtime.is_start_unknown)
+    }
+
     fn record_map(&mut self, map: &PoolMap, stored_bytes: u64, now: Instant) {
         if map.version <= self.map_version {
             return;
         }
-        self.map_version = map.version;
+        let is_start_unknown = std::mem::replace(&mut self.map_version, map.version) == MapVersion::default();
         let delay = Duration::from_secs(stored_bytes / BYTES_PER_DELAY_SECOND).min(DELAY_MAX);
         for (server, entry) in map.iter_servers() {
             let is_down = entry.state == ServerState::Down && entry.has_started();
@@ -57,7 +63,7 @@ impl DowntimeTable {
                 false => (old.duration + (now - old.change_time)).min(DELAY_MAX),
             });
             let rebuild_time = is_down.then(|| now + delay.saturating_sub(duration));
-            self.servers.insert(server, Downtime { duration, change_time: now, rebuild_time });
+            self.servers.insert(server, Downtime { duration, change_time: now, rebuild_time, is_start_unknown });
         }
     }
 }
@@ -67,10 +73,7 @@ pub(crate) fn update_downtimes(context: &Context) -> MapVersion {
     // Servers get equal shares, so this server's data is an estimate of any other's.
     let stored_bytes = context.stores.iter().map(|store| store.get_status().stored_bytes).sum();
     let placement = context.get_placement();
-    let mut downtimes = context.downtimes.lock();
-    // A server that is down in this process's first map may have been so for any time, so it gets no delay.
-    let is_first_map = downtimes.map_version == MapVersion::default();
-    downtimes.record_map(placement.get_map(), if is_first_map { 0 } else { stored_bytes }, Instant::now());
+    context.downtimes.lock().record_map(placement.get_map(), stored_bytes, Instant::now());
     placement.get_map().version
 }
 

@@ -176,7 +176,8 @@ impl<'a> Rebuild<'a> {
     fn list_delays(self, start_time: Instant) -> Vec<(Instant, ServerId)> {
         let (downtimes, now) = (self.context.downtimes.lock(), Instant::now());
         let get_deadline = |server| downtimes.get_rebuild_time(server).map_or(start_time, |time| time.max(start_time));
-        let delays = self.servers.iter_former_members().map(|server| (get_deadline(server), server));
+        let servers = self.servers.iter_former_members().filter(|&server| !downtimes.is_start_unknown(server));
+        let delays = servers.map(|server| (get_deadline(server), server));
         delays.filter(|(deadline, _)| *deadline > now).collect()
     }
 
