@@ -138,10 +138,12 @@ impl Space {
         (2 * self.replica_bytes).max(compaction_bytes).saturating_sub(SEGMENT_BYTES_MIN.into())
     }
 
-    /// Returns by how much the files may grow.
+    /// Returns by how much the free segments may grow. The other files must fit in the capacity too.
     pub fn get_unallocated_bytes(&self) -> u64 {
         let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
-        capacity_bytes.saturating_sub(self.used_bytes + self.free_bytes).min(self.file_system.available_bytes)
+        capacity_bytes
+            .saturating_sub(self.used_bytes + self.free_bytes + RESERVE_BYTES_MIN)
+            .min(self.file_system.available_bytes)
     }
 
     fn get_file_system_reserve(&self) -> u64 {

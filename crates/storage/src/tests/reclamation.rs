@@ -185,13 +185,19 @@ fn enospc_refuses_fragments_and_delays_replica_records() {
     target.shared.disk.faults.simulation.lock().is_full = true;
     let stored_count = fill_target(&target, 100, Priority::Client);
 
+    // The fragments have left the spare file to replica records.
+    create_replica(&target, 0, generate_bytes(0, MIB));
     let (sender, receiver) = mpsc::channel();
-    let write = ReplicaWrite::Checkpoint(generate_bytes(1, MIB).into());
+    let allocated_bytes = target.shared.get_space().free_bytes as usize;
+    let write = ReplicaWrite::Checkpoint(generate_bytes(1, allocated_bytes + 3 * MIB).into());
     target.write_replicas(vec![(get_replica_key(0), write)], move || sender.send(()).unwrap());
     wait_until(|| target.get_stall_duration() > Duration::from_millis(150));
     assert!(receiver.try_recv().is_err());
     (0..80).for_each(|number| delete_fragment(&target, number));
     receiver.recv_timeout(TIMEOUT).unwrap();
+    // The simulated file system does not notice that files were deleted.
+    target.shared.disk.faults.simulation.lock().is_full = false;
+    wait_until(|| target.get_status().available_bytes > 0);
     store_fragments(&target, stored_count..stored_count + 20, FRAGMENT_BYTES);
     verify_fragments(&target, 80..stored_count + 20, FRAGMENT_BYTES);
     assert_eq!(target.get_failure(), None);
