@@ -380,12 +380,20 @@ pub extern "C" fn epochstore_is_same_file(
     })
 }
 
-/// A rename itself commits only the writes of its own file system. Any open file may be below a directory.
+/// A rename itself commits only the writes of its own file system. A failure stays with its file for the close or exit.
 fn sync_before_rename(tree: &Blocking<FileSystem>, source: &[u8]) -> Result<()> {
     let files = list_unsynced_files();
     if files.is_empty() {
         return Ok(());
     }
+    files.iter().for_each(|file| file.block_on(file.submit_writes()));
+    for file in &files {
+        match file.block_on(file.wait_for_writes()) {
+            Err(FileError::Removed(_)) => {}
+            result => result?,
+        }
+    }
+    // This stores the modification times. Any open file may be below a directory.
     let node = tree.block_on(tree.resolve_path(source))?;
     for file in files.iter().filter(|file| node.get_kind() == NodeKind::Directory || file.get_node() == node) {
         match sync_file(file) {

@@ -57,6 +57,14 @@ static void test_rename_through_other_file_system(epochstore_handle tree) {
     CHECK_OK(epochstore_rename_path(tree, "source", "target"));
     CHECK_OK(epochstore_get_path_status(tree, "target", &status));
     CHECK(status.size == 4);
+    epochstore_handle marker;
+    CHECK_OK(epochstore_open_file(tree, "marker.tmp", EPOCHSTORE_FILE_WRITE | EPOCHSTORE_FILE_CREATE, 0, &marker));
+    CHECK_OK(epochstore_close(marker));
+    CHECK_OK(epochstore_write_file(file, SPANS({4, 4, 0, 1}), 1, "more"));
+    CHECK_OK(epochstore_rename_path(tree, "marker.tmp", "marker"));
+    CHECK_OK(epochstore_get_path_status(tree, "target", &status));
+    CHECK(status.size == 8);
+    CHECK_OK(epochstore_remove_file(tree, "marker"));
     CHECK_OK(epochstore_close(file));
     CHECK_OK(epochstore_close(other_tree));
 }

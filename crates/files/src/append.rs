@@ -3,7 +3,6 @@
 
 use bytes::Bytes;
 
-use crate::format::ModificationTime;
 use crate::metadata::convert_data_error;
 use crate::write_queue::copy_bytes;
 use crate::{File, Result};
@@ -24,7 +23,6 @@ impl File {
         if data.is_empty() {
             return self.get_size().await.map(Ok);
         }
-        self.clear_set_id_bits().await?;
         let _guard = self.0.shared.append_lock.lock().await;
         let result = self.0.file_system.retry_conflicts(|| self.try_append(expected_size, data.clone())).await;
         self.invalidate_cache();
@@ -34,7 +32,7 @@ impl File {
     async fn try_append(&self, expected_size: Option<u64>, bytes: Bytes) -> Result<Result<u64, u64>> {
         let (node, data) = (self.get_node(), &self.0.data);
         let mut transaction = self.0.file_system.begin_transaction()?;
-        let (mut record, append_epoch, size) = transaction.read_size(node).await?;
+        let (old_record, append_epoch, size) = transaction.read_size(node).await?;
         if expected_size.is_some_and(|expected_size| expected_size != size.byte_count) {
             return Ok(Err(size.byte_count));
         }
@@ -42,9 +40,11 @@ impl File {
         self.check_ranges(std::slice::from_ref(&range), bytes.len())?;
         transaction.require_value(&node.build_append_key(), append_epoch)?;
         transaction.put_value(&node.build_append_key(), &())?;
-        transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
-        if record.reserved_bytes < range.end {
-            record.reserve_bytes(range.end);
+        transaction.put_time(&node.build_time_key(), None)?;
+        let mut record = old_record.clone();
+        record.reserve_bytes(range.end);
+        self.apply_set_id_policy(&mut record);
+        if record != old_record {
             transaction.put_value(&node.build_record_key(), &record)?;
         }
         transaction.write_array(data, range.clone().into(), bytes)?;

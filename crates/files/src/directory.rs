@@ -7,8 +7,7 @@ use futures::future::try_join_all;
 
 use crate::error::{quote_name, reject_argument};
 use crate::format::{
-    CHANGE_AKEY, Key, ModificationTime, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY, Record, Shard,
-    decode_value,
+    CHANGE_AKEY, Key, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY, Record, Shard, decode_value,
 };
 use crate::transaction::Transaction;
 use crate::unlinked::build_unlinked_key;
@@ -135,7 +134,7 @@ impl FileSystem {
             }
             transaction.put_entry(directory, name, node)?;
             transaction.put_value(&node.build_record_key(), &record)?;
-            transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
+            transaction.put_time(&node.build_time_key(), None)?;
             if kind == NodeKind::Directory {
                 node.build_shard_keys(PRESENCE_AKEY).iter().try_for_each(|key| transaction.put_value(key, &()))?;
             }
@@ -172,6 +171,7 @@ impl FileSystem {
             let mut transaction = self.begin_transaction()?;
             let node = transaction.read_entry(directory, name).await?;
             let node = node.ok_or_else(|| FileError::NotFound(quote_name(name)))?;
+            transaction.check_sticky_bit(directory, name, node).await?;
             let unlinked = transaction.unlink_node(node, name, is_directory, is_open(node)).await?;
             transaction.remove_entry(directory, name, node)?;
             transaction.commit().await.and(Ok(unlinked))
@@ -182,7 +182,7 @@ impl FileSystem {
     /// Moves a node atomically from one (directory, name) to another. If `may_replace`, it replaces a file or an empty
     /// directory there; `is_open` and the result are those of [`Self::remove_entry`] for the replaced file.
     ///
-    /// It first commits the writes that handles of this file system have queued for the node, and fails if they do.
+    /// It first commits the writes that handles of this file system have queued, and fails if they do.
     pub async fn rename_entry(
         &self,
         source: (Node, &[u8]),
@@ -195,6 +195,7 @@ impl FileSystem {
             let mut transaction = self.begin_transaction()?;
             let node = transaction.read_entry(source_directory, source_name).await?;
             let node = node.ok_or_else(|| FileError::NotFound(quote_name(source_name)))?;
+            transaction.check_sticky_bit(source_directory, source_name, node).await?;
             self.commit_before_rename(node).await?;
             let unlinked = match transaction.read_entry(target_directory, target_name).await? {
                 Some(_) if !may_replace => return Err(FileError::AlreadyExists(quote_name(target_name))),
@@ -202,6 +203,7 @@ impl FileSystem {
                 // A concurrent call has done this rename between the two reads.
                 Some(replaced) if replaced == node => return Err(FileError::NotFound(quote_name(source_name))),
                 Some(replaced) => {
+                    transaction.check_sticky_bit(target_directory, target_name, replaced).await?;
                     transaction
                         .unlink_node(replaced, target_name, node.kind == NodeKind::Directory, is_open(replaced))
                         .await?
@@ -228,12 +230,12 @@ impl Transaction<'_> {
 
     fn put_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
         directory.build_entry_keys(name, node).iter().try_for_each(|key| self.put_value(key, &node))?;
-        self.put_value(&directory.locate_name(name).build_key(CHANGE_AKEY), &())
+        self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None)
     }
 
     fn remove_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
         self.remove_values(&directory.build_entry_keys(name, node))?;
-        self.put_value(&directory.locate_name(name).build_key(CHANGE_AKEY), &())
+        self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None)
     }
 
     /// Destroys a node that loses its name. An open file is instead recorded as unlinked, and returned.

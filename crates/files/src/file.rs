@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
@@ -13,6 +13,7 @@ use crate::error::{quote_name, reject_argument};
 use crate::format::{FILE_BYTES_MAX, Record, SET_ID_BITS, decode_value, encode_value};
 use crate::open_files::SharedState;
 use crate::read::ReadCache;
+use crate::reservation::ReservedRange;
 use crate::size::FileSize;
 use crate::write_queue::{BlockBuilder, FileWrites, copy_bytes, create_write_buffer};
 use crate::{BufferLimits, Creator, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, Result};
@@ -53,8 +54,8 @@ impl OpenOptions {
 
 /// An open file. Clones share one write queue, and may be used concurrently.
 ///
-/// It reads its own writes, and those that other handles synced before it was opened or last synced, or more than
-/// [`CACHE_LIFETIME`](crate::CACHE_LIFETIME) ago. Queued writes are lost if it is dropped without [`Self::sync_writes`].
+/// It reads its own writes, and those that other handles synced before the read began. Queued writes are lost if it is
+/// dropped without [`Self::sync_writes`].
 #[derive(Clone)]
 pub struct File(pub(crate) Arc<OpenFile>);
 
@@ -67,11 +68,14 @@ pub(crate) struct OpenFile {
     pub(crate) cache: parking_lot::Mutex<ReadCache>,
     pub(crate) shared: Arc<SharedState>,
     pub(crate) handle: FileHandle,
-    reserved_bytes: tokio::sync::Mutex<u64>,
+    pub(crate) reserved_range: tokio::sync::Mutex<ReservedRange>,
     /// An attached handle leaves the modification time to its exporter, so that ranks do not all update one key.
-    pub(crate) is_attached: bool,
+    is_attached: bool,
     is_exported: AtomicBool,
-    is_modified: AtomicBool,
+    /// The count of successful write calls.
+    write_count: AtomicU64,
+    /// The count of those that are synced, or whose failure a write or a sync has returned.
+    synced_count: AtomicU64,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
     has_set_id_bits: AtomicBool,
 }
@@ -92,8 +96,10 @@ pub struct FileHandle {
     is_writable: bool,
     chunk_bytes: u64,
     reserved_bytes: u64,
+    /// An epoch at which the record had `reserved_bytes`.
+    reservation_epoch: Epoch,
     validated_epoch: Epoch,
-    pub(crate) size: Option<FileSize>,
+    size: Option<FileSize>,
     clears_set_id_bits: bool,
     has_set_id_bits: bool,
 }
@@ -168,6 +174,7 @@ impl FileSystem {
             is_writable,
             chunk_bytes: record.value.chunk_bytes,
             reserved_bytes: record.value.reserved_bytes,
+            reservation_epoch: record.read_epoch,
             validated_epoch: record.read_epoch,
             size: None,
             clears_set_id_bits,
@@ -185,7 +192,10 @@ impl FileSystem {
 
 impl File {
     fn new(file_system: FileSystem, handle: FileHandle, is_attached: bool) -> Result<Self> {
-        let FileHandle { node, ref label, chunk_bytes, validated_epoch, .. } = handle;
+        let FileHandle { node, ref label, chunk_bytes, reserved_bytes, reservation_epoch, validated_epoch, .. } =
+            handle;
+        let reserved_range =
+            file_system.attach_reserved_range(node, label.clone(), chunk_bytes, reserved_bytes, reservation_epoch)?;
         let data = file_system.attach_data(node, label.clone(), chunk_bytes, FILE_BYTES_MAX, validated_epoch)?;
         Ok(file_system.open_files.clone().add_file(node, |shared| OpenFile {
             data,
@@ -195,11 +205,12 @@ impl File {
             cache: ReadCache::new(shared.cache_version.load(Ordering::SeqCst), handle.size).into(),
             shared,
             has_set_id_bits: handle.has_set_id_bits.into(),
-            reserved_bytes: handle.reserved_bytes.into(),
+            reserved_range: reserved_range.into(),
             handle,
             is_attached,
             is_exported: AtomicBool::new(false),
-            is_modified: AtomicBool::new(false),
+            write_count: AtomicU64::new(0),
+            synced_count: AtomicU64::new(0),
         }))
     }
 
@@ -211,13 +222,14 @@ impl File {
     /// Returns a handle for other processes. Every later sync of this file updates the modification time for them.
     pub async fn export_handle(&self) -> Result<FileHandle> {
         if self.0.handle.is_writable {
-            self.reserve_bytes(FILE_BYTES_MAX).await?;
+            self.reserve_bytes(FILE_BYTES_MAX, true).await?;
             self.0.is_exported.store(true, Ordering::SeqCst);
         }
         self.wait_for_writes().await?;
-        let (size, reserved_bytes) = (self.refresh_size(Epoch::ZERO).await?, *self.0.reserved_bytes.lock().await);
+        let (size, reserved) = (self.refresh_size(Epoch::ZERO).await?, self.0.reserved_range.lock().await);
+        let (reserved_bytes, reservation_epoch) = (reserved.get_length(), reserved.epoch);
         let validated_epoch = size.epoch.max(self.0.handle.validated_epoch);
-        Ok(FileHandle { size: Some(size), reserved_bytes, validated_epoch, ..self.0.handle.clone() })
+        Ok(FileHandle { size: Some(size), reserved_bytes, reservation_epoch, validated_epoch, ..self.0.handle.clone() })
     }
 
     /// Returns the node.
@@ -255,6 +267,8 @@ impl File {
 
     async fn change_size(&self, size: u64, may_shrink: bool) -> Result<()> {
         self.check_writable()?;
+        // Another process may have set the bits since the open.
+        self.0.has_set_id_bits.fetch_or(self.0.handle.clears_set_id_bits, Ordering::SeqCst);
         self.wait_for_all_handles().await?;
         self.clear_set_id_bits().await?;
         let result = self.0.file_system.truncate_node(self.get_node(), size, may_shrink).await;
@@ -292,13 +306,16 @@ impl File {
             return Ok(());
         }
         let result = self.queue_writes(ranges, data, share_bytes).await;
-        self.0.is_modified.store(result.is_ok(), Ordering::SeqCst);
+        match result {
+            Ok(()) => self.0.write_count.fetch_add(1, Ordering::SeqCst),
+            Err(_) => self.0.synced_count.fetch_max(self.0.write_count.load(Ordering::SeqCst), Ordering::SeqCst),
+        };
         result
     }
 
-    /// Returns whether a write has succeeded since the last sync, and no later write has returned its failure.
+    /// Returns whether a write has succeeded that no finished sync covers, and no later write has returned its failure.
     pub fn has_unsynced_writes(&self) -> bool {
-        self.0.is_modified.load(Ordering::SeqCst)
+        self.0.synced_count.load(Ordering::SeqCst) < self.0.write_count.load(Ordering::SeqCst)
     }
 
     /// Writes `data` at `offset` in one commit, which is durable and visible when this returns. Unlike that of a queued
@@ -316,59 +333,49 @@ impl File {
             return Ok(());
         }
         self.wait_for_writes().await?;
-        self.prepare_write(range.end).await?;
+        self.clear_set_id_bits().await?;
         let result = self.commit_pieces(vec![(offset, data)], None).await;
-        self.0.is_modified.fetch_or(result.is_ok(), Ordering::SeqCst);
+        self.0.write_count.fetch_add(result.is_ok().into(), Ordering::SeqCst);
         result
     }
 
-    /// Makes all earlier writes durable, or returns the first failure among them. Later reads see everything that
-    /// other handles have synced by now. Call it before the handle is dropped.
+    /// Makes all earlier writes durable, or returns the first failure among them. Call it before the handle is dropped.
     pub async fn sync_writes(&self) -> Result<()> {
-        let is_modified = self.0.is_modified.swap(false, Ordering::SeqCst);
-        self.wait_for_writes().await?;
+        let write_count = self.0.write_count.load(Ordering::SeqCst);
+        let is_modified = self.0.synced_count.load(Ordering::SeqCst) < write_count;
+        let record_sync = || {
+            self.0.synced_count.fetch_max(write_count, Ordering::SeqCst);
+        };
+        self.wait_for_writes().await.inspect_err(|_| record_sync())?;
         self.invalidate_cache();
         if (is_modified || self.0.is_exported.load(Ordering::SeqCst)) && !self.0.is_attached {
-            // A rollback of the container may have lowered the reservation.
-            let reserved_bytes = *self.0.reserved_bytes.lock().await;
             let update = |record: &mut Record| {
-                record.reserved_bytes = record.reserved_bytes.max(reserved_bytes);
-                if is_modified && self.0.handle.clears_set_id_bits {
-                    record.mode &= !SET_ID_BITS;
+                if is_modified {
+                    self.apply_set_id_policy(record);
                 }
             };
-            let result = self.0.file_system.update_record(self.get_node(), Some(None), update).await;
-            self.0.is_modified.fetch_or(result.is_err(), Ordering::SeqCst);
-            result?;
+            self.0.file_system.update_record(self.get_node(), Some(None), update).await?;
         }
+        record_sync();
         Ok(())
     }
 
-    /// Makes later reads see everything that other handles have synced by now.
+    /// Discards the data that this file system has read ahead for the file.
     pub fn invalidate_cache(&self) {
         self.0.shared.cache_version.fetch_add(1, Ordering::SeqCst);
     }
 
-    /// Updates the record as is needed before data is written below `end`.
-    pub(crate) async fn prepare_write(&self, end: u64) -> Result<()> {
-        self.clear_set_id_bits().await?;
-        self.reserve_bytes(end).await
+    /// Clears the set-ID bits of `record`, unless this handle's writes keep them.
+    pub(crate) fn apply_set_id_policy(&self, record: &mut Record) {
+        if self.0.handle.clears_set_id_bits {
+            record.mode &= !SET_ID_BITS;
+        }
     }
 
     pub(crate) async fn clear_set_id_bits(&self) -> Result<()> {
         if self.0.has_set_id_bits.load(Ordering::SeqCst) {
             self.0.file_system.update_record(self.get_node(), None, |record| record.mode &= !SET_ID_BITS).await?;
             self.0.has_set_id_bits.store(false, Ordering::SeqCst);
-        }
-        Ok(())
-    }
-
-    /// Records that the file may have data below `end`. This precedes the data, so a removal frees all of it.
-    async fn reserve_bytes(&self, end: u64) -> Result<()> {
-        let mut reserved_bytes = self.0.reserved_bytes.lock().await;
-        if *reserved_bytes < end {
-            let update = |record: &mut Record| record.reserve_bytes(end);
-            *reserved_bytes = self.0.file_system.update_record(self.get_node(), None, update).await?.reserved_bytes;
         }
         Ok(())
     }

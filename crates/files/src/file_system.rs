@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 
 use crate::format::Key;
 use crate::open_files::OpenFiles;
+use crate::sticky::OwnerCheck;
 use crate::write_queue::BLOCK_COST_MAX;
 use crate::{FileError, Result};
 
@@ -33,6 +34,7 @@ pub struct FileSystem {
     pub(crate) filling_budget: Arc<Semaphore>,
     pub(crate) in_flight_budget: Arc<WriteBudget>,
     pub(crate) open_files: Arc<OpenFiles>,
+    pub(crate) owner_check: Option<OwnerCheck>,
 }
 
 impl FileSystem {
@@ -53,6 +55,7 @@ impl FileSystem {
             filling_budget: create_budget(limits.write_bytes),
             in_flight_budget: WriteBudget::new(limits.write_bytes.max(BLOCK_COST_MAX)),
             open_files: Arc::default(),
+            owner_check: None,
         }
     }
 

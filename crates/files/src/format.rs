@@ -6,9 +6,9 @@
 //! |---|---|
 //! | a name | its [`Node`]. A hash of the name selects the shard, but a subdirectory is in all shards. |
 //! | [`PRESENCE_AKEY`] | empty; exists for as long as the directory does, except in the root |
-//! | [`CHANGE_AKEY`] | empty; put by every change of the shard's names |
+//! | [`CHANGE_AKEY`] | the [`StoredTime`] of the last change of the shard's names |
 //! | NUL, `r`, node id | the [`Record`] of a node that was created in this shard, wherever it has moved since |
-//! | NUL, `t`, node id | that node's [`ModificationTime`] |
+//! | NUL, `t`, node id | that node's [`StoredTime`] |
 //! | NUL, `a`, node id | empty; put by every append to that file |
 //!
 //! The files that are open without a name are the entries of [`Node::UNLINKED`].
@@ -16,7 +16,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, Result, compute_crc32c, decode, encode_into};
+use epochstore_protocol::{Epoch, Error, Result, compute_crc32c, decode, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -65,8 +65,16 @@ pub(crate) struct Shard {
 /// A dkey and an akey.
 pub(crate) type Key = (Bytes, Bytes);
 
-/// `None` stands for the epoch of the value itself, which is pool time.
+/// `None` stands for the current pool time.
 pub(crate) type ModificationTime = Option<SystemTime>;
+
+/// The value of a time key or a change key. Formats up to 4 wrote the first two variants, whose epoch is their `put_time`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum StoredTime {
+    ValueEpoch,
+    Explicit(SystemTime),
+    Timestamped { put_time: Epoch, explicit_time: ModificationTime },
+}
 
 /// The properties of a node. The node exists for as long as its record does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use crate::error::reject_argument;
 use crate::format::{CHANGE_AKEY, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_value};
 use crate::size::FileSize;
+use crate::times::find_modification_time;
 use crate::{FileError, FileSystem, Result};
 
 /// The properties of a node.
@@ -82,16 +83,9 @@ impl FileSystem {
             NodeKind::Directory | NodeKind::SymbolicLink => None,
         };
         let size = file_size.map_or(record.value.link_target.len() as u64, |size| size.byte_count);
-        let find_last_epoch = |values: &[Option<Versioned<Bytes>>]| {
-            values.iter().flatten().map(|stored| stored.epoch).max().unwrap_or_default()
-        };
-        let modification_epoch = find_last_epoch(&values[1..]);
-        let explicit_time: ModificationTime = match &values[1] {
-            Some(stored) if stored.epoch == modification_epoch => decode_value(&stored.value)?,
-            _ => None,
-        };
-        let modification_time = explicit_time.unwrap_or(UNIX_EPOCH + modification_epoch.to_unix_time());
-        let change_time = UNIX_EPOCH + find_last_epoch(&values).to_unix_time();
+        let modification_time = find_modification_time(&values[1..])?;
+        let change_epoch = values.iter().flatten().map(|stored| stored.epoch).max().unwrap_or_default();
+        let change_time = UNIX_EPOCH + change_epoch.to_unix_time();
         let Record { mode, user_id, group_id, link_target, .. } = record.value;
         Ok((Metadata { node, size, mode, user_id, group_id, modification_time, change_time, link_target }, file_size))
     }
@@ -109,28 +103,34 @@ impl FileSystem {
         self.update_record(node, changes.modification_time.map(Some), update).await.map(drop)
     }
 
+    /// Replaces the permission bits atomically with the result of `update`.
+    pub async fn update_mode(&self, node: Node, update: impl Fn(u16) -> u16) -> Result<()> {
+        self.update_record(node, None, |record| record.mode = update(record.mode) & MODE_MASK).await.map(drop)
+    }
+
     /// Applies `update` and stores `time`. An unchanged record is not put again, so identical updates do not conflict.
+    /// Returns the new record, and an epoch at which the node had it.
     pub(crate) async fn update_record(
         &self,
         node: Node,
         time: Option<ModificationTime>,
         update: impl Fn(&mut Record),
-    ) -> Result<Record> {
+    ) -> Result<Versioned<Record>> {
         self.retry_conflicts(|| async {
             let mut transaction = self.begin_transaction()?;
-            let old_record = transaction.read_record(node).await?;
+            let StoredRecord { value: old_record, write_epoch, read_epoch } = self.read_record(node).await?;
+            // The root has no record until its first change.
+            transaction.require_value(&node.build_record_key(), (write_epoch != Epoch::ZERO).then_some(write_epoch))?;
             let mut record = old_record.clone();
             update(&mut record);
             if record != old_record {
                 transaction.put_value(&node.build_record_key(), &record)?;
             }
-            if let Some(time) = &time {
-                transaction.put_value(&node.build_time_key(), time)?;
+            if let Some(time) = time {
+                transaction.put_time(&node.build_time_key(), time)?;
             }
-            if record != old_record || time.is_some() {
-                transaction.commit().await?;
-            }
-            Ok(record)
+            let epoch = if record != old_record || time.is_some() { transaction.commit().await? } else { read_epoch };
+            Ok(Versioned { epoch, value: record })
         })
         .await
     }
@@ -158,16 +158,27 @@ impl FileSystem {
         length: u64,
         validated_epoch: Epoch,
     ) -> Result<Array> {
+        Ok(self.get_container().attach_owned_array(self.describe_data(
+            node,
+            label,
+            chunk_bytes,
+            length,
+            validated_epoch,
+        )?))
+    }
+
+    pub(crate) fn describe_data(
+        &self,
+        node: Node,
+        label: String,
+        chunk_bytes: u64,
+        length: u64,
+        validated_epoch: Epoch,
+    ) -> Result<OwnedArray> {
         let definition = ArrayDefinition::new(&[length], 1)?.with_chunk_shape(&[chunk_bytes])?;
         let (dkey, akey) = node.build_record_key();
         let owner = ValueKey { object: self.tree.get_id(), dkey, akey };
-        Ok(self.get_container().attach_owned_array(OwnedArray {
-            id: node.id,
-            label,
-            definition,
-            owner,
-            validated_epoch,
-        }))
+        Ok(OwnedArray { id: node.id, label, definition, owner, validated_epoch })
     }
 }
 

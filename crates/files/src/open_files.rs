@@ -1,14 +1,14 @@
 //! The open files of one file system, so that an operation on a node is ordered after the writes of all its handles.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::file::OpenFile;
-use crate::{File, FileSystem, Node, NodeKind, Result};
+use crate::{File, FileError, FileSystem, Node, Result};
 
 /// The handles of each node id.
 #[derive(Default)]
@@ -25,8 +25,6 @@ struct Handles {
 pub(crate) struct SharedState {
     /// Incremented whenever their caches become invalid.
     pub(crate) cache_version: AtomicU64,
-    /// Whether this file system has opened the node, or has attached to it and written at its end.
-    pub(crate) has_sequential_commits: AtomicBool,
     /// Held during an append, so that only appends of other file systems cause conflicts.
     pub(crate) append_lock: tokio::sync::Mutex<()>,
 }
@@ -36,7 +34,6 @@ impl OpenFiles {
         let mut nodes = self.0.lock();
         let handles = nodes.entry(node.id).or_default();
         let file = Arc::new(create_file(handles.shared.clone()));
-        handles.shared.has_sequential_commits.fetch_or(!file.is_attached, Ordering::SeqCst);
         handles.files.push(Arc::downgrade(&file));
         File(file)
     }
@@ -62,13 +59,18 @@ impl OpenFiles {
 }
 
 impl FileSystem {
-    /// Commits the queued writes that a rename of `node` would publish.
+    /// Commits all queued writes, because the new name of `node` may announce those of any file. It fails for a failed
+    /// write of `node`, and for one of another file until that file's handle has returned the failure.
     pub(crate) async fn commit_before_rename(&self, node: Node) -> Result<()> {
-        match node.kind {
-            // Any open file may be below the directory. A failure may concern another one, so only its handle reports it.
-            NodeKind::Directory => self.open_files.wait_for_writes(None).await.or(Ok(())),
-            NodeKind::File | NodeKind::SymbolicLink => self.open_files.wait_for_writes(Some(node)).await,
+        let mut files = self.open_files.list_files(None);
+        files.retain(|file| file.get_node() == node || file.has_unsynced_writes());
+        for (file, result) in files.iter().zip(join_all(files.iter().map(File::wait_for_writes)).await) {
+            match result {
+                Err(FileError::Removed(_)) if file.get_node() != node => {}
+                result => result?,
+            }
         }
+        Ok(())
     }
 }
 

@@ -11,14 +11,13 @@ use std::time::Duration;
 
 use epochstore_client::{CachedRead, Epoch, Error, ReadAhead, ReadPosition, Selection, Versioned};
 use parking_lot::MutexGuard;
-use tokio::time::Instant;
 
 use crate::metadata::convert_data_error;
 use crate::size::FileSize;
 use crate::{FILE_BYTES_MAX, File, FileError, Result};
 
 /// A read sees every commit that was acknowledged this long before it began.
-pub const CACHE_LIFETIME: Duration = Duration::from_secs(1);
+pub const CACHE_LIFETIME: Duration = Duration::ZERO;
 /// Upper bound of the ranges that are read at one epoch.
 const RANGE_COUNT_MAX: usize = 1 << 16;
 
@@ -32,19 +31,17 @@ pub(crate) struct ReadCache {
 #[derive(Clone, Copy)]
 struct CachedSize {
     size: FileSize,
-    lookup_time: Instant,
     /// The highest epoch at which the record is known to be unchanged.
     confirmed_epoch: Epoch,
-    confirmation_time: Instant,
 }
 
-/// The cache version and the time before a lookup whose result is going to be cached.
+/// The cache version before a lookup whose result is going to be cached.
 #[derive(Clone, Copy)]
-pub(crate) struct CacheToken(u64, Instant);
+pub(crate) struct CacheToken(u64);
 
 impl ReadCache {
     pub(crate) fn new(version: u64, size: Option<FileSize>) -> Self {
-        Self { version, size: size.map(|size| CachedSize::new(size, Instant::now())), ahead: create_read_ahead() }
+        Self { version, size: size.map(CachedSize::new), ahead: create_read_ahead() }
     }
 }
 
@@ -53,8 +50,8 @@ fn create_read_ahead() -> Arc<ReadAhead> {
 }
 
 impl CachedSize {
-    fn new(size: FileSize, lookup_time: Instant) -> Self {
-        Self { size, lookup_time, confirmed_epoch: size.epoch, confirmation_time: lookup_time }
+    fn new(size: FileSize) -> Self {
+        Self { size, confirmed_epoch: size.epoch }
     }
 }
 
@@ -106,7 +103,6 @@ impl File {
     async fn read_batch(&self, ranges: &[Range<u64>], end: u64, buffer: &mut [u8]) -> Result<u64> {
         // Each commit increments the cache version before it counts as complete.
         self.wait_for_writes().await?;
-        let read_time = Instant::now();
         let (cached, read_ahead) = {
             let cache = self.lock_cache();
             (cache.size, cache.ahead.clone())
@@ -117,12 +113,12 @@ impl File {
             self.read_data(read_ahead, ranges, &position, buffer).await?;
         if is_lookup_reused {
             let earlier_size = cached.filter(|cached| cached.size.epoch <= data_end.epoch);
-            if let Some(size) = self.infer_size(&data_end, end, earlier_size, read_time).await? {
+            if let Some(size) = self.infer_size(&data_end, end, earlier_size).await? {
                 return Ok(size);
             }
             data_end = self.fetch_ranges(ranges, &position, buffer).await?;
         }
-        if let Some(size) = self.infer_size(&data_end, end, cached, read_time).await? {
+        if let Some(size) = self.infer_size(&data_end, end, cached).await? {
             return Ok(size);
         }
         let mut size = self.refresh_size(Epoch::ZERO).await?;
@@ -144,19 +140,13 @@ impl File {
     }
 
     /// Returns the result of [`Self::read_batch`], if it follows from the fetched data and from an earlier size.
-    async fn infer_size(
-        &self,
-        data_end: &Versioned<u64>,
-        end: u64,
-        cached: Option<CachedSize>,
-        read_time: Instant,
-    ) -> Result<Option<u64>> {
+    async fn infer_size(&self, data_end: &Versioned<u64>, end: u64, cached: Option<CachedSize>) -> Result<Option<u64>> {
         let is_outdated = |cached: &CachedSize| cached.size.byte_count < data_end.value;
         self.0.cache.lock().size.take_if(|cached| is_outdated(cached));
         match cached {
             _ if data_end.value >= end => Ok(Some(data_end.value)),
-            Some(cached) if cached.size.byte_count < end && self.is_expired(cached.lookup_time, read_time) => Ok(None),
-            Some(cached) if !is_outdated(&cached) => match self.confirm_size(cached, data_end.epoch, read_time).await {
+            Some(cached) if cached.size.byte_count < end && self.reads_latest_state() => Ok(None),
+            Some(cached) if !is_outdated(&cached) => match self.confirm_size(cached, data_end.epoch).await {
                 Err(FileError::Store(Error::EpochReclaimed { .. })) => Ok(None),
                 result => Ok(result?.then_some(cached.size.byte_count)),
             },
@@ -165,11 +155,11 @@ impl File {
     }
 
     /// Returns whether the record is unchanged at `epoch`, so that the file is at least as long as `cached`.
-    async fn confirm_size(&self, cached: CachedSize, epoch: Epoch, read_time: Instant) -> Result<bool> {
-        if epoch <= cached.confirmed_epoch && !self.is_expired(cached.confirmation_time, read_time) {
+    async fn confirm_size(&self, cached: CachedSize, epoch: Epoch) -> Result<bool> {
+        if epoch <= cached.confirmed_epoch && !self.reads_latest_state() {
             return Ok(true);
         }
-        let (file_system, lookup_time) = (&self.0.file_system, Instant::now());
+        let file_system = &self.0.file_system;
         let mut record = file_system.read_record(self.get_node()).await?;
         if record.read_epoch < epoch {
             record = file_system.read_record_at(self.get_node(), &ReadPosition::Epoch(epoch)).await?;
@@ -177,7 +167,7 @@ impl File {
         if let Some(current) =
             self.0.cache.lock().size.as_mut().filter(|current| current.size.record_epoch == record.write_epoch)
         {
-            (current.confirmed_epoch, current.confirmation_time) = (record.read_epoch, lookup_time);
+            current.confirmed_epoch = record.read_epoch;
         }
         Ok(record.write_epoch == cached.size.record_epoch)
     }
@@ -214,10 +204,10 @@ impl File {
     }
 
     pub(crate) fn begin_cache_update(&self) -> CacheToken {
-        CacheToken(self.lock_cache().version, Instant::now())
+        CacheToken(self.lock_cache().version)
     }
 
-    pub(crate) fn store_size(&self, CacheToken(version, lookup_time): CacheToken, size: FileSize) {
+    pub(crate) fn store_size(&self, CacheToken(version): CacheToken, size: FileSize) {
         let mut cache = self.lock_cache();
         let previous = cache.size.take();
         // The windows may have truncated bytes.
@@ -226,12 +216,12 @@ impl File {
         }
         // Of two concurrent lookups, the one with the lower epoch may end last.
         let newer = previous.filter(|previous| previous.size.epoch > size.epoch);
-        cache.size = newer.or((cache.version == version).then(|| CachedSize::new(size, lookup_time)));
+        cache.size = newer.or((cache.version == version).then(|| CachedSize::new(size)));
     }
 
-    /// Returns whether the result of a lookup that began at `lookup_time` is too old for a read.
-    pub(crate) fn is_expired(&self, lookup_time: Instant, read_time: Instant) -> bool {
-        self.0.file_system.snapshot_epoch.is_none() && lookup_time + CACHE_LIFETIME <= read_time
+    /// A read of the latest state uses no lookup that began before it.
+    fn reads_latest_state(&self) -> bool {
+        self.0.file_system.snapshot_epoch.is_none()
     }
 
     fn lock_cache(&self) -> MutexGuard<'_, ReadCache> {

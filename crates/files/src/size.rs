@@ -6,7 +6,7 @@ use epochstore_client::{Epoch, Error, ReadPosition, Versioned};
 use serde::{Deserialize, Serialize};
 
 use crate::error::reject_argument;
-use crate::format::{FILE_BYTES_MAX, ModificationTime, Record};
+use crate::format::{FILE_BYTES_MAX, Record};
 use crate::metadata::{StoredRecord, convert_data_error};
 use crate::transaction::Transaction;
 use crate::{FileError, FileSystem, Node, Result};
@@ -93,7 +93,7 @@ impl FileSystem {
         if is_shortened || new_record != record {
             transaction.put_value(&node.build_record_key(), &new_record)?;
         }
-        transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
+        transaction.put_time(&node.build_time_key(), None)?;
         transaction.commit().await.map(drop)
     }
 }

@@ -21,6 +21,8 @@ impl FileSystem {
 
     /// Repeats `attempt`, which runs one transaction, until it has no conflict.
     pub(crate) async fn retry_conflicts<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        // Modification times come from this estimate.
+        self.get_container().get_pool().get_session().refresh_stale_clock().await?;
         let mut timer = RetryTimer::for_session(self.get_container().get_pool().get_session());
         loop {
             match attempt().await {

@@ -1,13 +1,13 @@
 //! Copies writes into blocks, and commits each block in the background.
 //!
 //! A block holds the bytes of consecutive calls, wherever they go in the file. Its share of each chunk becomes one stripe
-//! and one commit, and chunks that a range spans share that commit. Only written bytes are sent, so writers that share a
+//! and one commit, and chunks that adjacent ranges span share it. Only written bytes are sent, so writers that share a
 //! page do not disturb each other. Blocks are transferred concurrently, but one that overlaps or continues an earlier
 //! block commits after it, so a reader sees a prefix of sequential writes.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use epochstore_client::{DataTracker, Error, Predecessor, Reservation, WriteBudget, WriteBuffer, WriteRegion};
@@ -15,6 +15,7 @@ use epochstore_stripe::Buffer;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::directory::convert_removal_to_conflict;
 use crate::metadata::convert_data_error;
 use crate::{File, FileError, Result};
 
@@ -59,13 +60,11 @@ struct Block {
 pub(crate) struct BlockRanges {
     /// Sorted by their starts.
     ranges: Vec<Range<u64>>,
-    /// Whether the block also follows those that it continues.
-    is_sequential: bool,
 }
 
 impl WriteRegion for BlockRanges {
     fn must_follow(&self, earlier: &Self) -> bool {
-        has_overlap(&earlier.ranges, &self.ranges, self.is_sequential.into())
+        has_overlap(&earlier.ranges, &self.ranges, 1)
     }
 }
 
@@ -101,20 +100,20 @@ impl Block {
 
 /// Returns the offsets and bytes of each commit, in the order of the calls.
 fn partition_by_commit(ranges: Vec<Range<u64>>, mut bytes: Bytes, chunk_bytes: u64) -> Vec<Vec<(u64, Bytes)>> {
-    let mut chunk_spans =
-        Vec::from_iter(ranges.iter().map(|range| range.start / chunk_bytes..range.end.div_ceil(chunk_bytes)));
-    chunk_spans.sort_unstable_by_key(|span| span.start);
-    chunk_spans.dedup_by(|span, merged| {
-        let shares_chunk = span.start < merged.end;
-        if shares_chunk {
+    let mut spans = ranges.clone();
+    spans.sort_unstable_by_key(|span| span.start);
+    spans.dedup_by(|span, merged| {
+        // Adjacent ranges may be sequential writes, of which readers must see a prefix.
+        let shares_commit = span.start <= merged.end || span.start / chunk_bytes < merged.end.div_ceil(chunk_bytes);
+        if shares_commit {
             merged.end = merged.end.max(span.end);
         }
-        shares_chunk
+        shares_commit
     });
-    let mut commits = vec![Vec::new(); chunk_spans.len()];
+    let mut commits = vec![Vec::new(); spans.len()];
     for Range { start, end } in ranges {
-        let index = chunk_spans.partition_point(|span| span.end <= start / chunk_bytes);
-        debug_assert!(end.div_ceil(chunk_bytes) <= chunk_spans[index].end, "a range must lie in one commit");
+        let index = spans.partition_point(|span| span.end <= start);
+        debug_assert!(end <= spans[index].end, "a range must lie in one commit");
         commits[index].push((start, bytes.split_to((end - start) as usize)));
     }
     commits
@@ -182,8 +181,9 @@ impl File {
         self.submit_block(&mut *self.0.queue.lock().await).await;
     }
 
-    /// Waits until the writes that are queued now have been committed.
-    pub(crate) async fn wait_for_writes(&self) -> Result<()> {
+    /// Waits until the writes that are queued now have been committed. A failure is left for [`Self::sync_writes`] to
+    /// return too.
+    pub async fn wait_for_writes(&self) -> Result<()> {
         self.submit_writes().await;
         self.0.writes.wait_for_writes().await
     }
@@ -216,19 +216,13 @@ impl File {
     ) {
         let mut ranges = call_ranges.clone();
         ranges.sort_unstable_by_key(|range| range.start);
-        // The parts of a shared file leave holes until all ranks are done. So writes form a prefix only in the process that
-        // opened the file, and in one that continues it.
-        let continues_file =
-            self.0.handle.size.is_some_and(|size| size.byte_count.abs_diff(ranges[0].start) < BLOCK_BYTES as u64);
-        let is_sequential =
-            self.0.shared.has_sequential_commits.fetch_or(continues_file, Ordering::SeqCst) || continues_file;
         let (file, pending_count) = (self.clone(), self.0.writes.count_pending_writes());
         let write = async move |tracker: DataTracker, predecessor| {
             let _reservation = reservation;
             file.commit_ranges(call_ranges, tracker.track_data(bytes), predecessor).await
         };
         // The only error is the permanent one, which the next check returns.
-        let has_predecessor = self.0.writes.start_pipelined_write(Some(BlockRanges { ranges, is_sequential }), write);
+        let has_predecessor = self.0.writes.start_pipelined_write(Some(BlockRanges { ranges }), write);
         queue.has_backlog = has_predecessor == Ok(true) && pending_count >= BACKLOG_BLOCK_COUNT_MIN;
     }
 
@@ -238,7 +232,8 @@ impl File {
         bytes: Bytes,
         predecessor: Option<Predecessor>,
     ) -> Result<()> {
-        self.prepare_write(find_end(&ranges)).await?;
+        self.clear_set_id_bits().await?;
+        self.reserve_bytes(find_end(&ranges), false).await?;
         let partitions = partition_by_commit(ranges, bytes, self.0.data.get_definition().get_chunk_shape()[0]);
         let commits = stream::iter(partitions).map(|pieces| self.commit_pieces(pieces, predecessor.clone()));
         commits.buffer_unordered(COMMIT_CONCURRENCY_MAX).try_collect().await
@@ -249,14 +244,24 @@ impl File {
         pieces: Vec<(u64, Bytes)>,
         predecessor: Option<Predecessor>,
     ) -> Result<()> {
-        let data = &self.0.data;
-        let mut batch = data.get_container().begin_batch();
-        for (offset, bytes) in pieces {
-            batch.write_array(data, &[(offset..offset + bytes.len() as u64).into()], bytes)?;
-        }
-        let result = batch.commit_after(predecessor).await;
+        let end = pieces.iter().map(|(offset, bytes)| offset + bytes.len() as u64).max().unwrap_or(0);
+        let is_repeated = AtomicBool::new(false);
+        let commit = || async {
+            let data = self.reserve_bytes(end, is_repeated.swap(true, Ordering::Relaxed)).await?.data;
+            let mut batch = data.get_container().begin_batch();
+            for (offset, bytes) in &pieces {
+                batch.write_array(&data, &[(*offset..offset + bytes.len() as u64).into()], bytes.clone())?;
+            }
+            let result = batch.commit_after(predecessor.clone()).await;
+            // The next attempt's reservation tells a removal from a rollback.
+            result.map_err(|error| convert_removal_to_conflict(convert_data_error(&data, error)))
+        };
+        let result = self.0.file_system.retry_conflicts(commit).await;
         self.invalidate_cache();
-        result.map(drop).map_err(|error| convert_data_error(data, error))
+        match result {
+            Err(FileError::Store(error)) => Err(convert_data_error(&self.0.data, error)),
+            result => result.map(drop),
+        }
     }
 }
 
@@ -284,4 +289,16 @@ fn has_overlap(mut left: &[Range<u64>], mut right: &[Range<u64>], margin: u64) -
         }
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_that_meet_at_a_chunk_boundary_share_a_commit() {
+        let commits =
+            partition_by_commit(vec![0..10, 0..1, 10..20, 0..1, 21..22, 20..21, 40..41], vec![0; 25].into(), 10);
+        assert_eq!(Vec::from_iter(commits.iter().map(Vec::len)), [6, 1]);
+    }
 }

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use epochstore_client::Pool;
-use epochstore_files::{
-    AttributeChanges, CACHE_LIFETIME, Creator, File, FileError, FileSystem, NewNode, Node, OpenOptions,
-};
+use epochstore_files::{AttributeChanges, Creator, File, FileError, FileSystem, NewNode, Node, OpenOptions};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::common::{build_cluster_options, start_cluster};
@@ -22,14 +21,18 @@ async fn two_clients_see_consistent_files() {
     let trees = [open_tree().await, open_tree().await];
     check_cached_size(open_handles(&trees, b"size").await).await;
     check_read_ahead_expires(open_handles(&trees, b"ahead").await).await;
-    check_prefix_of_sequential_writes(open_handles(&trees, b"prefix").await).await;
+    check_prefix_of_sequential_writes(open_handles(&trees, b"prefix").await, 0).await;
     let reader = trees[0].open_path(b"attached", SMALL_CHUNKS).await.unwrap();
     let writer = trees[1].attach_file(reader.export_handle().await.unwrap()).unwrap();
-    check_prefix_of_sequential_writes([reader, writer]).await;
+    check_prefix_of_sequential_writes([reader.clone(), writer.clone()], 8 << 20).await;
+    check_prefix_of_sequential_writes([reader, writer], 0).await;
     check_concurrent_appends(open_handles(&trees, b"log").await).await;
     check_rename_follows_data(&trees).await;
+    check_rename_commits_other_files(&trees).await;
     check_unlinked_file(&trees[0]).await;
     check_attributes(&trees[0]).await;
+    check_sticky_directory(&trees[0]).await;
+    check_rollback(&trees).await;
 }
 
 async fn open_handles(trees: &[FileSystem; 2], path: &[u8]) -> [File; 2] {
@@ -47,7 +50,6 @@ async fn check_cached_size([reader, writer]: [File; 2]) {
     assert_eq!(reader.get_size().await, Ok((1 << 20) + 1));
     assert_read(&reader, &[0; 200], 0, 200).await;
     writer.write_through(3 << 20, &[1]).await.unwrap();
-    tokio::time::sleep(CACHE_LIFETIME).await;
     assert_eq!(reader.read_at(2 << 20, &mut [0; 10]).await, Ok(10));
 }
 
@@ -58,26 +60,24 @@ async fn check_read_ahead_expires([reader, writer]: [File; 2]) {
         if round != 1 {
             writer.write_through(0, &expected).await.unwrap();
         }
-        tokio::time::sleep(CACHE_LIFETIME * round.min(1) as u32).await;
         for index in 8 * round..8 * (round + 1) {
             assert_read(&reader, &expected, index * 4096, 4096).await;
         }
     }
 }
 
-async fn check_prefix_of_sequential_writes([reader, writer]: [File; 2]) {
+async fn check_prefix_of_sequential_writes([reader, writer]: [File; 2], offset: u64) {
     for _ in 0..4 {
         writer.set_size(0).await.unwrap();
         let write_blocks = async {
-            writer.write_at(0, &vec![1; 4 << 20]).await.unwrap();
-            writer.write_at(4 << 20, &[1; 100]).await.unwrap();
+            writer.write_at(offset, &vec![1; 4 << 20]).await.unwrap();
+            writer.write_at(offset + (4 << 20), &[1; 100]).await.unwrap();
             writer.sync_writes().await.unwrap();
         };
         let read_first_byte = async {
             let mut buffer = [0];
             loop {
-                reader.invalidate_cache();
-                if reader.read_at(0, &mut buffer).await.unwrap() == 1 {
+                if reader.read_at(offset, &mut buffer).await.unwrap() == 1 {
                     return buffer;
                 }
             }
@@ -104,6 +104,33 @@ async fn check_rename_follows_data([tree, other_tree]: &[FileSystem; 2]) {
         tree.rename_path(source.as_bytes(), target.as_bytes()).await.unwrap();
         let reader = other_tree.open_path(path.as_bytes(), OpenOptions::READ).await.unwrap();
         assert_read(&reader, path.as_bytes(), 0, 100).await;
+    }
+}
+
+async fn check_rename_commits_other_files(trees: &[FileSystem; 2]) {
+    let [writer, reader] = open_handles(trees, b"results").await;
+    trees[0].open_path(b"marker.tmp", OpenOptions::CREATE).await.unwrap();
+    writer.write_at(0, b"results").await.unwrap();
+    assert!(writer.sync_writes().now_or_never().is_none() && writer.has_unsynced_writes());
+    writer.write_at(7, b" end").await.unwrap();
+    trees[0].rename_path(b"marker.tmp", b"marker").await.unwrap();
+    assert_read(&reader, b"results end", 0, 100).await;
+}
+
+async fn check_rollback(trees: &[FileSystem; 2]) {
+    let ([file, reader], container) = (open_handles(trees, b"restored").await, trees[0].get_container());
+    let read_times = async || {
+        let metadata = join_all([Node::ROOT, file.get_node()].map(|node| trees[0].get_metadata(node))).await;
+        Vec::from_iter(metadata.into_iter().map(|metadata| metadata.unwrap().modification_time))
+    };
+    let expected_times = read_times().await;
+    container.create_snapshot("before").await.unwrap();
+    let attached = trees[1].attach_file(file.export_handle().await.unwrap()).unwrap();
+    for writer in [&file, &attached] {
+        container.roll_back("before").await.unwrap();
+        assert_eq!(read_times().await, expected_times);
+        writer.write_through(3 << 20, b"new").await.unwrap();
+        assert_eq!(reader.get_size().await, Ok((3 << 20) + 3));
     }
 }
 
@@ -134,4 +161,28 @@ async fn check_attributes(tree: &FileSystem) {
     let file = tree.open_path(b"project/run/program", OpenOptions::CREATE).await.unwrap();
     tree.attach_file(file.export_handle().await.unwrap()).unwrap().write_through(0, b"x").await.unwrap();
     assert_eq!(tree.get_metadata(node).await.unwrap().mode, 0o755);
+    let file = tree.open_path(b"project/run/program", OpenOptions::CREATE).await.unwrap();
+    for change in [file.set_size(0).boxed(), file.append(b"x").map(|result| result.map(drop)).boxed()] {
+        tree.set_attributes(node, AttributeChanges { mode: Some(0o6755), ..Default::default() }).await.unwrap();
+        change.await.unwrap();
+        assert_eq!(tree.get_metadata(node).await.unwrap().mode, 0o755);
+    }
+}
+
+async fn check_sticky_directory(tree: &FileSystem) {
+    let build_creator = |user_id| Creator { mode: 0o1777, user_id, group_id: 0 };
+    let directory = tree.create_entry(Node::ROOT, b"sticky", NewNode::Directory, build_creator(0)).await.unwrap();
+    for (name, user_id) in [("own", 1), ("other", 2)] {
+        let new_node = NewNode::File { chunk_bytes: None };
+        tree.create_entry(directory, name.as_bytes(), new_node, build_creator(user_id)).await.unwrap();
+    }
+    let tree = tree.enforce_sticky_bit(|owner_id| owner_id == Some(1));
+    for result in [
+        tree.remove_path(b"sticky/other", false).await,
+        tree.rename_path(b"sticky/other", b"sticky/new").await,
+        tree.rename_path(b"sticky/own", b"sticky/other").await,
+    ] {
+        assert!(matches!(result, Err(FileError::Store(epochstore_client::Error::PermissionDenied(_)))), "{result:?}");
+    }
+    tree.remove_path(b"sticky/own", false).await.unwrap();
 }

@@ -47,6 +47,7 @@ struct SharedArray {
     record: Arc<ArrayRecord>,
     /// The value on which an array without a name depends.
     owner: Option<ValueKey>,
+    owner_predicate: Option<owned::OwnerPredicate>,
     /// The epoch at which the name was put.
     creation_epoch: Epoch,
     /// The highest epoch at which the array is known to exist.
@@ -90,6 +91,7 @@ impl Array {
             name: name.into(),
             record: entry.value,
             owner: None,
+            owner_predicate: None,
             creation_epoch: entry.epoch,
             validated_epoch: AtomicU64::new(validated_epoch.0),
             read_ahead: ReadAhead::new_conservative(),

@@ -16,6 +16,8 @@ use crate::{Container, Object, ReadPosition, Result, Versioned};
 /// Part of the stored format.
 const FILE_TREE_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 1);
 
+pub(super) type OwnerPredicate = fn(&[u8], &ArrayDefinition) -> bool;
+
 /// Identifies an array without a name.
 #[derive(Clone, Debug)]
 pub struct OwnedArray {
@@ -39,6 +41,16 @@ impl Container {
 
     /// Returns a handle of an array without a name, without any request.
     pub fn attach_owned_array(&self, array: OwnedArray) -> Array {
+        self.build_owned_array(array, None)
+    }
+
+    /// Like [`Self::attach_owned_array`], but the array counts as deleted unless `owner_predicate` accepts the owner's
+    /// value. It must accept the value at `validated_epoch`, and only a rollback may change that.
+    pub fn attach_owned_array_if(&self, array: OwnedArray, owner_predicate: OwnerPredicate) -> Array {
+        self.build_owned_array(array, Some(owner_predicate))
+    }
+
+    fn build_owned_array(&self, array: OwnedArray, owner_predicate: Option<OwnerPredicate>) -> Array {
         let OwnedArray { id, label, definition, owner, validated_epoch } = array;
         self.get_session().observe_epoch(validated_epoch);
         let shared = SharedArray {
@@ -46,6 +58,7 @@ impl Container {
             name: label,
             record: Arc::new(ArrayRecord { object: ObjectId(id | RESERVED_OBJECT_MIN.0 | 1 << 126), definition }),
             owner: Some(owner),
+            owner_predicate,
             creation_epoch: Epoch::ZERO,
             validated_epoch: AtomicU64::new(validated_epoch.0),
             read_ahead: ReadAhead::new_conservative(),
@@ -74,6 +87,9 @@ impl Array {
         let object = Object { container: container.clone(), id: owner.object };
         let found =
             object.get(&owner.dkey, &owner.akey, &epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch)).await?;
-        Ok(Versioned { epoch: found.epoch, value: found.value.map(|owner| owner.epoch) })
+        let predicate = self.shared.owner_predicate;
+        let owner =
+            found.value.filter(|owner| predicate.is_none_or(|accepts| accepts(&owner.value, self.get_definition())));
+        Ok(Versioned { epoch: found.epoch, value: owner.map(|owner| owner.epoch) })
     }
 }

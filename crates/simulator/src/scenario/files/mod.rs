@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochstore_client::{Error, Pool};
-use epochstore_files::{CACHE_LIFETIME, Creator, File, FileError, FileSystem, NewNode, Node, Result};
+use epochstore_files::{Creator, File, FileError, FileSystem, NewNode, Node, Result};
 
 use self::model::{Change, FileHistory, Observation, Outcome, Update, get_fill_byte};
 use super::exhaustion::is_refusal_explained;
@@ -46,11 +46,6 @@ struct Handle {
     file: File,
     /// The index in [`World::files`].
     index: usize,
-    /// The start of the last call that dropped the caches.
-    refresh_time: Duration,
-    /// Until this time an attached handle may use the size at the export, which began at `refresh_time`.
-    exported_size_expiry_time: Duration,
-    /// The cell after the previous read.
     read_offset: usize,
 }
 
@@ -116,7 +111,7 @@ impl FileClient {
             while world.has_load.get() && world.draw_bool(0.93) {
                 match is_reader || !self.accepts_updates(index) || world.draw_bool(0.3) {
                     true => self.run_random_read(&mut handle).await?,
-                    false => self.run_random_update(&mut handle).await?,
+                    false => self.run_random_update(&handle).await?,
                 }
                 // Some pauses outlast the caches.
                 world.sleep_for(world.draw_duration(0..if world.draw_bool(0.02) { 2000 } else { 20 })).await;
@@ -144,14 +139,12 @@ impl FileClient {
     }
 
     async fn open_handle(&self, index: usize) -> Result<Handle> {
-        let (node, refresh_time) = (self.world.files.borrow()[index].node, self.world.get_time());
+        let node = self.world.files.borrow()[index].node;
         let mut file = self.tree.open_node(node, true).await?;
-        let mut exported_size_expiry_time = Duration::ZERO;
         if self.world.draw_bool(0.1) {
             file = self.tree.attach_file(file.export_handle().await?)?;
-            exported_size_expiry_time = self.world.get_time() + CACHE_LIFETIME;
         }
-        Ok(Handle { file, index, refresh_time, exported_size_expiry_time, read_offset: 0 })
+        Ok(Handle { file, index, read_offset: 0 })
     }
 
     async fn run_random_read(&self, handle: &mut Handle) -> Result<()> {
@@ -171,10 +164,7 @@ impl FileClient {
     }
 
     async fn read_cells(&self, handle: &Handle, range: Range<usize>) -> Result<()> {
-        let start_time = match self.world.get_time() {
-            now if now < handle.exported_size_expiry_time => handle.refresh_time,
-            now => handle.refresh_time.max(now.saturating_sub(CACHE_LIFETIME)),
-        };
+        let start_time = self.world.get_time();
         let mut buffer = vec![0xff; range.len() * CELL_BYTES];
         let byte_count = handle.file.read_at((range.start * CELL_BYTES) as u64, &mut buffer).await?;
         let cells = buffer[..byte_count].chunks(CELL_BYTES).map(|cell| {
@@ -186,12 +176,11 @@ impl FileClient {
         Ok(())
     }
 
-    async fn run_random_update(&self, handle: &mut Handle) -> Result<()> {
+    async fn run_random_update(&self, handle: &Handle) -> Result<()> {
         let (world, file, index) = (&self.world, &handle.file, handle.index);
         let (start, length) = (world.draw_number(0..OFFSET_MAX), world.draw_number(1..6));
         let offset = (start * CELL_BYTES) as u64;
         let build_data = |update_index| vec![get_fill_byte(update_index); length * CELL_BYTES];
-        handle.refresh_time = world.get_time();
         let (update_indexes, event) = match world.draw_number(0..4) {
             0 => {
                 let update_index = self.begin_update(index, Change::Write(start..start + length), None);
