@@ -165,7 +165,10 @@ impl AsyncFilesystem for BackingOperations {
         _: Option<LockOwner>,
     ) -> Result<ReadResponse> {
         let inode = self.get_inode(number)?;
-        inode.serve_read(context, (handle, open_flags), offset, length, ReadTarget::BackingPages).await
+        inode
+            .serve_read(context, (handle, open_flags), offset, length, ReadTarget::BackingPages)
+            .await
+            .map(ReadResponse::new)
     }
 
     async fn write(

@@ -2,6 +2,8 @@
 //!
 //! The caller is blocked until the reply, so its system call cannot change meanwhile.
 
+use std::io;
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -19,38 +21,82 @@ const MAPPINGS_TIMEOUT: Duration = Duration::from_secs(1);
 const PAGE_READING_CALLS: [libc::c_long; 5] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range, libc::SYS_readahead, libc::SYS_fadvise64];
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct SystemCall {
     /// -1 for a page fault outside any system call.
     number: libc::c_long,
     arguments: [usize; 6],
+    word_bytes: usize,
 }
 
 /// The system call that has caused a write.
+#[derive(Clone, Copy)]
 pub(crate) struct WriteCall {
     pub(crate) thread_id: libc::pid_t,
     /// `RWF_*` bits.
     pub(crate) flags: libc::c_int,
     pub(crate) source: WriteSource,
+    /// Whether the call's descriptor refers to another file, as during a core dump, or has been closed.
+    pub(crate) has_other_target: bool,
+    system_call: SystemCall,
+    /// The descriptor's position, if the call starts there. It changes only when the call returns.
+    position: Option<u64>,
+}
+
+impl WriteCall {
+    pub(crate) fn is_same_call(&self, later: &Self) -> bool {
+        self.system_call == later.system_call && (later.has_other_target || self.position == later.position)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WriteSource {
     Buffer { address: usize, length: usize },
-    Vectors { address: usize, count: usize },
+    Vectors { address: usize, count: usize, word_bytes: usize },
     Descriptor,
 }
 
 /// Returns `None` for io_uring, AIO and a caller that this process may not trace.
-pub(crate) async fn find_write_call(context: &RequestContext) -> Option<WriteCall> {
-    let SystemCall { number, arguments: [_, address, count, _, _, flags] } = read_system_call(context).await?;
+pub(crate) async fn find_write_call(context: &RequestContext, target: INodeNo) -> Option<WriteCall> {
+    let system_call = read_system_call(context).await?;
+    let SystemCall { number, arguments: [first, address, count, offset, _, flags], word_bytes } = system_call;
     let source = match number {
         libc::SYS_write | libc::SYS_pwrite64 => WriteSource::Buffer { address, length: count },
-        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => WriteSource::Vectors { address, count },
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+            WriteSource::Vectors { address, count, word_bytes }
+        }
         libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => WriteSource::Descriptor,
         _ => return None,
     };
     let flags = if number == libc::SYS_pwritev2 { flags as libc::c_int } else { 0 };
-    Some(WriteCall { thread_id: context.pid() as libc::pid_t, flags, source })
+    let descriptor = if matches!(number, libc::SYS_splice | libc::SYS_copy_file_range) { count } else { first };
+    let information = poll_process_file(context, &format!("fdinfo/{}", descriptor as u32)).await.unwrap_or_default();
+    let parse_field =
+        |text: &str, name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
+    let has_other_target = match parse_field(&information, "ino:") {
+        Some(inode_number) => inode_number != target.0,
+        // Linux reports the inode since 5.14.
+        None => {
+            information.is_empty()
+                || parse_field(&poll_process_file(context, "status").await?, "CoreDumping:") == Some(1)
+        }
+    };
+    let uses_position = matches!(number, libc::SYS_write | libc::SYS_writev)
+        || (number == libc::SYS_pwritev2 && offset.count_ones() as usize == 8 * word_bytes);
+    let position = parse_field(&information, "pos:").filter(|_| uses_position);
+    Some(WriteCall { thread_id: context.pid() as libc::pid_t, flags, source, has_other_target, system_call, position })
+}
+
+/// Returns whether the caller is known to be in `ftruncate`.
+pub(crate) async fn is_truncation_call(context: &RequestContext) -> bool {
+    read_system_call(context).await.is_some_and(|call| call.number == libc::SYS_ftruncate)
+}
+
+/// Returns a link to the file for which the caller is in `lseek` or a sync.
+pub(crate) async fn find_descriptor_path(context: &RequestContext) -> Option<PathBuf> {
+    let SystemCall { number, arguments, .. } = read_system_call(context).await?;
+    matches!(number, libc::SYS_lseek | libc::SYS_fsync | libc::SYS_fdatasync)
+        .then(|| format!("/proc/{}/fd/{}", context.pid(), arguments[0] as u32).into())
 }
 
 /// Admits a read into the page cache only for a mapping that cannot change the file.
@@ -82,18 +128,34 @@ pub(crate) fn reject_writable_mapping(number: INodeNo) -> Errno {
 
 /// Returns `None` if the caller is in another PID namespace, or this process may not read the file.
 pub(crate) async fn read_process_file(context: &RequestContext, name: &str) -> Option<String> {
+    try_read_process_file(context, name).await.ok()
+}
+
+/// Like [`read_process_file`], but waits out a lack of descriptors or memory, so that all requests of a call agree.
+async fn poll_process_file(context: &RequestContext, name: &str) -> Option<String> {
+    loop {
+        match try_read_process_file(context, name).await {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
+                sleep(POLL_INTERVAL).await;
+            }
+            result => return result.ok(),
+        }
+    }
+}
+
+async fn try_read_process_file(context: &RequestContext, name: &str) -> io::Result<String> {
     /// A `/proc` of another PID namespace has unrelated processes under the callers' ids.
     static HAS_OWN_NAMESPACE: LazyLock<bool> = LazyLock::new(|| {
         std::fs::read_link("/proc/self").is_ok_and(|name| name.as_os_str() == std::process::id().to_string().as_str())
     });
-    let path = HAS_OWN_NAMESPACE.then(|| format!("/proc/{}/{name}", context.pid()))?;
-    let bytes = tokio::task::spawn_blocking(|| std::fs::read(path)).await.ok()?.ok()?;
-    Some(String::from_utf8_lossy(&bytes).into_owned())
+    let path = HAS_OWN_NAMESPACE.then(|| format!("/proc/{}/{name}", context.pid())).ok_or(io::ErrorKind::NotFound)?;
+    let bytes = tokio::task::spawn_blocking(|| std::fs::read(path)).await??;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 async fn read_system_call(context: &RequestContext) -> Option<SystemCall> {
     loop {
-        let text = read_process_file(context, "syscall").await?;
+        let text = poll_process_file(context, "syscall").await?;
         if text.trim_end().ends_with(" 0x0") {
             // A worker of io_uring has no program counter, and shows the call during which it was created.
             return None;
@@ -103,9 +165,43 @@ async fn read_system_call(context: &RequestContext) -> Option<SystemCall> {
             let number = fields.next()?.parse().ok()?;
             let parse_argument = |field: &str| usize::from_str_radix(field.strip_prefix("0x")?, 16).ok();
             let arguments = std::array::from_fn(|_| fields.next().and_then(parse_argument).unwrap_or(0));
-            return Some(SystemCall { number, arguments });
+            #[cfg(target_arch = "x86_64")]
+            if fields.next().and_then(parse_argument).is_some_and(|stack_pointer| stack_pointer >> 32 == 0)
+                && is_i386_process(context).await
+            {
+                return Some(SystemCall { number: convert_i386_number(number), arguments, word_bytes: 4 });
+            }
+            return Some(SystemCall { number, arguments, word_bytes: size_of::<usize>() });
         }
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// In the auxiliary vector, bytes 4 to 8 are the high half of the first type, or with 32-bit words its nonzero value.
+#[cfg(target_arch = "x86_64")]
+async fn is_i386_process(context: &RequestContext) -> bool {
+    let vector = poll_process_file(context, "auxv").await.unwrap_or_default();
+    vector.as_bytes().get(4..8).is_some_and(|bytes| bytes != [0; 4])
+}
+
+/// Returns the native number of an i386 system call, or -1 if the mount does not distinguish that call.
+#[cfg(target_arch = "x86_64")]
+fn convert_i386_number(number: libc::c_long) -> libc::c_long {
+    match number {
+        4 => libc::SYS_write,
+        19 | 140 => libc::SYS_lseek,
+        93 | 194 => libc::SYS_ftruncate,
+        118 | 148 => libc::SYS_fsync,
+        146 => libc::SYS_writev,
+        181 => libc::SYS_pwrite64,
+        187 | 239 => libc::SYS_sendfile,
+        225 => libc::SYS_readahead,
+        250 | 272 => libc::SYS_fadvise64,
+        313 => libc::SYS_splice,
+        334 => libc::SYS_pwritev,
+        377 => libc::SYS_copy_file_range,
+        379 => libc::SYS_pwritev2,
+        _ => -1,
     }
 }
 

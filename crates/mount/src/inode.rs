@@ -4,10 +4,11 @@ use std::collections::HashMap;
 use std::ffi::OsString;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochstore_files::{AttributeChanges, FILE_BYTES_MAX, File, FileSystem, Node};
+use epochstore_files::{FILE_BYTES_MAX, File, FileSystem, Node};
 use fuser::asynchronous::Result;
 use fuser::{Errno, FileAttr, FileHandle, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use crate::caller::reject_writable_mapping;
 use crate::kernel_size::KernelSize;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
+use crate::permissions::clear_set_id_bits;
 use crate::state::{print_error, report_error};
 use crate::transfers::{ReadTarget, WriteTarget};
 use crate::write_calls::PartialCall;
@@ -35,8 +37,12 @@ pub(crate) struct Inode {
     pub(crate) kernel_size: Mutex<KernelSize>,
     /// Held from a change of `kernel_size` to the end of its notifications, so that no reply overtakes those.
     notification_lock: tokio::sync::Mutex<()>,
-    /// The descriptor of the last write, if the kernel may follow its failure with a truncation.
-    pub(crate) rollback_handle: Mutex<Option<FileHandle>>,
+    /// Whether replies have had different modes, owners or groups.
+    has_changed_permissions: AtomicBool,
+    /// Shared while a close or sync stores the modification time, and exclusive while a call sets one.
+    pub(crate) time_lock: tokio::sync::RwLock<()>,
+    /// Concurrent reloads of the kernel's size would make it ignore each other's replies.
+    pub(crate) size_reload_lock: tokio::sync::Mutex<()>,
     open_state: Mutex<OpenState>,
     /// Held during the periodic tasks, so that an outage does not accumulate them.
     expiry_lock: tokio::sync::Mutex<()>,
@@ -47,12 +53,8 @@ pub(crate) struct Inode {
 struct OpenState {
     descriptors: HashMap<FileHandle, Descriptor>,
     page_cache: Option<Arc<PageCache>>,
-    /// Whether the write of a mapped page has been refused since the last sync or close.
-    has_rejected_pages: bool,
     /// Whether pages have been read. After the last close none is accessible, and the next open drops them all.
     has_pages: bool,
-    /// Whether there has been an open since the last read of pages.
-    has_new_descriptor: bool,
     /// All descriptors write through this, so that they share their updates of the file's record.
     writer: Option<File>,
 }
@@ -60,7 +62,10 @@ struct OpenState {
 struct Descriptor {
     /// Each descriptor has its own read-ahead.
     reader: File,
-    is_write_only: bool,
+    access_mode: OpenAccMode,
+    /// Whether a store to a mapping, which may be of this descriptor, has been discarded. It stays set, because the
+    /// process that closes an inherited copy may be another one.
+    has_rejected_pages: bool,
     /// By thread id.
     partial_calls: HashMap<u32, PartialCall>,
     /// The kernel repeats a failed read of pages at once, which would double the timeout.
@@ -77,7 +82,9 @@ impl Inode {
             notifier,
             kernel_size: Mutex::default(),
             notification_lock: Default::default(),
-            rollback_handle: Mutex::default(),
+            has_changed_permissions: AtomicBool::new(false),
+            time_lock: Default::default(),
+            size_reload_lock: Default::default(),
             open_state: Mutex::default(),
             expiry_lock: Default::default(),
             size_refresh_lock: Default::default(),
@@ -103,11 +110,14 @@ impl Inode {
         if state.descriptors.is_empty() {
             (state.writer, state.page_cache) = (Some(reader.clone()), page_cache);
         }
-        state.has_new_descriptor = true;
-        let is_write_only = flags.acc_mode() == OpenAccMode::O_WRONLY;
-        state
-            .descriptors
-            .insert(handle, Descriptor { reader, is_write_only, partial_calls: HashMap::new(), read_failure: None });
+        let descriptor = Descriptor {
+            reader,
+            access_mode: flags.acc_mode(),
+            has_rejected_pages: false,
+            partial_calls: HashMap::new(),
+            read_failure: None,
+        };
+        state.descriptors.insert(handle, descriptor);
         state.page_cache.clone()
     }
 
@@ -133,7 +143,8 @@ impl Inode {
 
     pub(crate) fn is_write_only(&self) -> bool {
         let descriptors = &self.open_state.lock().descriptors;
-        !descriptors.is_empty() && descriptors.values().all(|descriptor| descriptor.is_write_only)
+        !descriptors.is_empty()
+            && descriptors.values().all(|descriptor| descriptor.access_mode == OpenAccMode::O_WRONLY)
     }
 
     /// Sets a thread's call in progress, and returns the previous one.
@@ -197,16 +208,30 @@ impl Inode {
         if is_changed && !self.is_immutable() {
             self.invalidate_caches().await;
         }
+        let get_permissions = |attributes: FileAttr| (attributes.perm, attributes.uid, attributes.gid);
+        if previous.is_some_and(|(_, previous)| get_permissions(previous) != get_permissions(attributes)) {
+            self.has_changed_permissions.store(true, Ordering::SeqCst);
+        }
         *self.attributes.lock() = Some((read_time, attributes));
         Ok(attributes)
     }
 
-    /// Raises the kernel's size to that of the latest attributes.
-    pub(crate) async fn store_size(&self) {
+    /// Returns the latest attributes, if the kernel may still have another mode, owner or group.
+    pub(crate) fn get_changed_permissions(&self) -> Option<FileAttr> {
+        let (_, attributes) = (*self.attributes.lock())?;
+        self.has_changed_permissions.load(Ordering::SeqCst).then_some(attributes)
+    }
+
+    /// Raises the kernel's size to that of the latest attributes. `excludes_writes` returns whether no write of this
+    /// host can be in progress.
+    pub(crate) async fn store_size(&self, excludes_writes: impl Fn() -> bool) {
         let _guard = self.notification_lock.lock().await;
         let size = self.kernel_size.lock().take_unstored_size();
         if let (Some(notifier), Some(size)) = (&self.notifier, size) {
             notifier.raise_size(self.get_number(), size).await;
+        }
+        if excludes_writes() {
+            self.kernel_size.lock().remove_raised_candidates();
         }
     }
 
@@ -236,26 +261,27 @@ impl Inode {
         errno
     }
 
-    /// Refuses the write of a mapped page. Only `msync` gets that error from a backing file, so it is also kept here.
+    /// Refuses the write of a mapped page. The kernel reports that reliably only to `msync`, so each descriptor that
+    /// permits such a mapping keeps it too.
     pub(crate) fn reject_page_write(&self) -> Errno {
-        self.open_state.lock().has_rejected_pages = true;
+        for descriptor in self.open_state.lock().descriptors.values_mut() {
+            descriptor.has_rejected_pages |= descriptor.access_mode == OpenAccMode::O_RDWR;
+        }
         reject_writable_mapping(self.get_number())
     }
 
-    /// Drops the cached pages, and fails if a mapping has changed one.
-    pub(crate) async fn check_mappings(&self) -> Result<()> {
+    /// Drops the cached pages, and fails if a mapping of `handle` may have changed one.
+    pub(crate) async fn check_mappings(&self, handle: FileHandle) -> Result<()> {
         self.invalidate_pages(0..FILE_BYTES_MAX).await;
-        if std::mem::take(&mut self.open_state.lock().has_rejected_pages) { Err(Errno::EIO) } else { Ok(()) }
+        let has_failed =
+            self.open_state.lock().descriptors.get(&handle).is_some_and(|descriptor| descriptor.has_rejected_pages);
+        if has_failed { Err(Errno::EIO) } else { Ok(()) }
     }
 
     /// Returns a short count only at the current end of the file.
     pub(crate) async fn read_bytes(&self, handle: FileHandle, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let reader = self.open_state.lock().descriptors.get(&handle).ok_or(Errno::EBADF)?.reader.clone();
-        let byte_count = reader.read_at(offset, buffer).await.map_err(report_error)?;
-        if byte_count < buffer.len() && reader.get_size().await.map_err(report_error)? > offset + byte_count as u64 {
-            return reader.read_at(offset, buffer).await.map_err(report_error);
-        }
-        Ok(byte_count)
+        reader.read_at(offset, buffer).await.map_err(report_error)
     }
 
     /// Like [`Self::read_bytes`] for bytes that the kernel is going to cache.
@@ -270,10 +296,6 @@ impl Inode {
             let state = &mut *self.open_state.lock();
             let descriptor = state.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
             state.has_pages = true;
-            if std::mem::take(&mut state.has_new_descriptor) && !self.is_immutable() {
-                // An older descriptor's read-ahead could otherwise refill the pages that the open has dropped.
-                descriptor.reader.invalidate_cache();
-            }
             descriptor.read_failure.take()
         };
         if let Some((time, range, errno)) = read_failure
@@ -313,7 +335,7 @@ impl Inode {
     ) -> Result<std::result::Result<(), u64>> {
         let (writer, length) = (self.get_writer().ok_or(Errno::EBADF)?, data.len() as u64);
         if clears_set_id_bits {
-            self.clear_set_id_bits(file_system).await.map_err(report_error)?;
+            file_system.update_mode(self.node, clear_set_id_bits).await.map_err(report_error)?;
         }
         let previous_size = self.kernel_size.lock().get_latest();
         let result = match target {
@@ -327,20 +349,6 @@ impl Inode {
             self.invalidate_pages(previous_size.min(end - length)..end).await;
         }
         Ok(end.map(drop))
-    }
-
-    async fn clear_set_id_bits(&self, file_system: &FileSystem) -> epochstore_files::Result<()> {
-        // Without execute permission for the group, set-group-ID grants nothing.
-        let clear_bits = |mode: u16| mode & if mode & 0o010 == 0 { !0o4000 } else { !0o6000 };
-        if self.attributes.lock().is_some_and(|(_, attributes)| attributes.perm == clear_bits(attributes.perm)) {
-            return Ok(());
-        }
-        let mode = clear_bits(file_system.get_metadata(self.node).await?.mode);
-        file_system.set_attributes(self.node, AttributeChanges { mode: Some(mode), ..Default::default() }).await?;
-        if let Some((_, attributes)) = &mut *self.attributes.lock() {
-            attributes.perm = mode;
-        }
-        Ok(())
     }
 
     /// Stores the modification time, if there have been writes since the previous call.

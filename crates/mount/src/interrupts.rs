@@ -45,9 +45,9 @@ pub(crate) async fn wait_for_interruption<T>(context: &RequestContext, repetitio
     let _ = context.interruptible(std::future::pending::<()>()).await;
     tokio::time::sleep_until(deadline).await;
     loop {
-        // A thread in another PID namespace has no status here, and must remain killable.
+        // A thread in another PID namespace has no status here. Its signal may have a handler.
         let status = read_process_file(context, "status").await.unwrap_or_default();
-        if has_interrupting_signal(&status, repetition).unwrap_or(true) {
+        if has_interrupting_signal(&status, repetition).unwrap_or(repetition == Repetition::Safe) {
             return Err(Errno::EINTR);
         }
         sleep(POLL_INTERVAL).await;
@@ -56,10 +56,19 @@ pub(crate) async fn wait_for_interruption<T>(context: &RequestContext, repetitio
 
 /// Runs a call that changes nothing in the pool, and cancels it at a signal.
 pub(crate) async fn run_query<T>(context: &RequestContext, query: impl Future<Output = Result<T>>) -> Result<T> {
+    run_cancellable(context, Repetition::Safe, query).await
+}
+
+/// Like [`run_query`] for the signals that `repetition` selects.
+pub(crate) async fn run_cancellable<T>(
+    context: &RequestContext,
+    repetition: Repetition,
+    query: impl Future<Output = Result<T>>,
+) -> Result<T> {
     tokio::select! {
         biased;
         result = query => result,
-        result = wait_for_interruption(context, Repetition::Safe) => result,
+        result = wait_for_interruption(context, repetition) => result,
     }
 }
 

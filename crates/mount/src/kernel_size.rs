@@ -1,7 +1,8 @@
 //! Tracks the values that the kernel's size of one file can have.
 //!
 //! The kernel ignores the size in a reply that another reply, a write or a notification has overtaken, and never reports
-//! that. Only a write or a truncation makes the size certain, because it holds the inode's lock.
+//! that. Only a write or a truncation makes the size certain, because it holds the inode's lock, or a reload that reads
+//! the kernel's size back.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -17,6 +18,8 @@ pub(crate) struct KernelSize {
     merged_candidates: Range<u64>,
     /// The size of the file, as far as this mount knows.
     latest: u64,
+    /// Incremented by every change of `latest`.
+    version: u64,
     /// Whether a notification has raised the kernel's size to `latest`.
     is_stored: bool,
     /// An upper bound that includes the writes in progress.
@@ -62,6 +65,7 @@ impl KernelSize {
             self.decrease = Some(Decrease::Reply);
         }
         self.is_stored &= size == self.latest;
+        self.version += u64::from(size != self.latest);
         (self.latest, self.upper_bound) = (size, self.upper_bound.max(size));
         self.candidates.insert(size);
         if self.candidates.len() > CANDIDATE_COUNT_MAX
@@ -77,11 +81,47 @@ impl KernelSize {
     /// Follows [`Self::record_reply`] for a truncation, whose `size` the kernel always applies.
     pub(crate) fn record_truncation(&mut self, size: u64) {
         let is_decrease = self.decrease.is_some() || size < self.latest;
+        self.reset_size(size, is_decrease.then_some(Decrease::Truncation));
+    }
+
+    /// Returns whether the kernel's size may be above `latest`.
+    pub(crate) fn may_be_above(&self) -> bool {
+        self.candidates.last().is_some_and(|&size| size > self.latest)
+    }
+
+    /// Returns the version for [`Self::finish_reload`], if a decrease is unconfirmed.
+    pub(crate) fn begin_reload(&self) -> Option<u64> {
+        (self.may_be_above() || self.decrease.is_some()).then_some(self.version)
+    }
+
+    /// Records that the kernel has `size` while no write is in progress, and ignores the replies from before `version`.
+    pub(crate) fn finish_reload(&mut self, version: u64, size: u64) {
+        if (version, size) == (self.version, self.latest) {
+            self.reset_size(size, None);
+        }
+    }
+
+    /// Returns whether the kernel's size may be below `size`.
+    pub(crate) fn may_be_below(&self, size: u64) -> bool {
+        let has_lower_candidate =
+            !self.merged_candidates.is_empty() || self.candidates.first().is_some_and(|&lowest| lowest < size);
+        has_lower_candidate && !(self.is_stored && size <= self.latest)
+    }
+
+    /// Forgets the sizes that a notification has raised. No write may be in progress, because it may have read one.
+    pub(crate) fn remove_raised_candidates(&mut self) {
+        if self.is_stored {
+            self.raise_candidates(self.latest);
+        }
+    }
+
+    fn reset_size(&mut self, size: u64, decrease: Option<Decrease>) {
         *self = Self {
+            version: self.version + 1,
             candidates: [size].into(),
             latest: size,
             upper_bound: size,
-            decrease: is_decrease.then_some(Decrease::Truncation),
+            decrease,
             permitted_sizes: self.permitted_sizes.take(),
             ..Self::default()
         };
@@ -99,22 +139,30 @@ impl KernelSize {
     /// Records that the kernel's size is going to be at least `end` when the current write returns. That write holds the
     /// inode's lock, so no append has read a smaller size.
     pub(crate) fn finish_increase(&mut self, end: u64) {
+        self.decrease.take_if(|decrease| *decrease == Decrease::Truncation);
+        self.version += u64::from(end > self.latest);
+        self.latest = self.latest.max(end);
+        if self.raise_candidates(end) {
+            self.last_increase = Some((Instant::now(), end));
+        }
+    }
+
+    /// Replaces the candidates below `end` with `end`, and returns whether there were any.
+    fn raise_candidates(&mut self, end: u64) -> bool {
         let remaining = self.candidates.split_off(&end);
         let is_raised =
             !self.candidates.is_empty() || self.merged_candidates.clone().min().is_some_and(|size| size < end);
         self.candidates = remaining;
         self.candidates.extend(is_raised.then_some(end));
         self.merged_candidates.start = self.merged_candidates.start.max(end);
-        self.decrease.take_if(|decrease| *decrease == Decrease::Truncation);
-        self.latest = self.latest.max(end);
-        if is_raised {
-            self.last_increase = Some((Instant::now(), end));
-        }
+        is_raised
     }
 
-    /// Returns the size to which a notification must raise the kernel's, unless one already has.
+    /// Returns the size to which a notification must raise the kernel's, unless it is already that high.
     pub(crate) fn take_unstored_size(&mut self) -> Option<u64> {
-        (!std::mem::replace(&mut self.is_stored, true)).then_some(self.latest)
+        let size = self.may_be_below(self.latest).then_some(self.latest);
+        self.is_stored = true;
+        size
     }
 
     /// Returns whether pages may enter this inode's own cache. `padding_start` is the end of the file, if they contain it.
@@ -150,5 +198,19 @@ mod tests {
         assert_eq!([510, 9990, 20_000].map(|offset| size.is_candidate(offset)), [false, false, true]);
         size.record_truncation(7);
         assert_eq!([7, 20_000].map(|offset| size.is_candidate(offset)), [true, false]);
+    }
+
+    #[test]
+    fn reload_confirms_only_an_unchanged_size() {
+        let mut size = KernelSize::default();
+        assert!(size.record_reply(Instant::now(), 100) && size.begin_reload().is_none());
+        assert!(size.record_reply(Instant::now(), 10));
+        let version = size.begin_reload().unwrap();
+        size.finish_reload(version, 100);
+        assert!(size.record_reply(Instant::now(), 50) && size.record_reply(Instant::now(), 10));
+        size.finish_reload(version, 10);
+        assert!(size.is_candidate(50) && size.is_candidate(100));
+        size.finish_reload(size.begin_reload().unwrap(), 10);
+        assert!(!size.is_candidate(50) && size.begin_reload().is_none());
     }
 }

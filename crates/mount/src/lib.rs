@@ -9,6 +9,8 @@ mod maintenance;
 mod notifications;
 mod operations;
 mod page_cache;
+mod permissions;
+mod size_updates;
 mod state;
 mod transfers;
 mod write_calls;
@@ -57,7 +59,7 @@ pub async fn serve_mount(
     let snapshot = options.snapshot.as_deref();
     let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
     let config = build_config(&MountSource::new(&file_system, snapshot), file_system.is_writable(), options);
-    let state = Arc::new(MountState::new(file_system));
+    let state = Arc::new(MountState::new(file_system, directory.canonicalize()?, options.allows_other_users));
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }

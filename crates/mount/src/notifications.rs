@@ -59,6 +59,11 @@ impl KernelNotifier {
         .await;
     }
 
+    /// Makes the kernel ignore the attributes in the replies to all requests that have begun.
+    pub(crate) async fn invalidate_attributes(&self, number: INodeNo) {
+        self.send_notifications(move |notifier| drop(notifier.inval_inode(number, -1, 0))).await;
+    }
+
     /// Drops a name from the kernel's cache, and with it an unused inode.
     pub(crate) async fn invalidate_name(&self, parent: INodeNo, name: OsString) {
         self.send_notifications(move |notifier| drop(notifier.inval_entry(parent, &name))).await;

@@ -26,10 +26,11 @@ use fuser::{
 };
 use futures::FutureExt;
 
-use crate::caller::reject_writable_mapping;
+use crate::caller::{find_write_call, is_truncation_call};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_query, wait_for_interruption};
-use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, report_error};
+use crate::permissions::clear_set_id_bits;
+use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, print_error, report_error};
 use crate::transfers::{ReadTarget, WriteTarget};
 
 const NAME_LIFETIME: Duration = Duration::ZERO;
@@ -112,6 +113,27 @@ impl Operations {
         })
     }
 
+    /// After a failed write of AIO or io_uring, which it may never have sent, the kernel truncates to its own size. That
+    /// must not erase other hosts' writes, so a truncation that may be this one changes nothing.
+    async fn confirm_size(&self, inode: &Inode, size: u64) -> Result<AttrResponse> {
+        let attributes = self.state.read_attributes(inode).await?;
+        if attributes.size == size {
+            return Ok(AttrResponse::new(get_lifetime(&attributes), attributes));
+        }
+        print_error(format_args!(
+            "a truncation of inode {} to size={size} may only follow a failed write, but another host has changed the size \
+             to {}. The call came through io_uring or AIO, or this mount may not trace its caller",
+            inode.get_number().0,
+            attributes.size
+        ));
+        if attributes.size < size {
+            return Err(Errno::ESTALE);
+        }
+        // A repeated `ftruncate` then differs from the kernel's size.
+        inode.raise_size_during_write(attributes.size).await?;
+        Err(Errno::EINTR)
+    }
+
     async fn remove_name(
         &self,
         context: &RequestContext,
@@ -120,9 +142,10 @@ impl Operations {
         is_directory: bool,
     ) -> Result<()> {
         let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
+        let file_system = self.state.restrict_file_system(context).await;
         let remove = |state: Arc<MountState>| async move {
             let is_open = |node| state.open_files.lock().contains_key(&node);
-            let result = state.file_system.remove_entry(parent, &name, is_directory, is_open).await;
+            let result = file_system.remove_entry(parent, &name, is_directory, is_open).await;
             state.invalidate_attributes(parent);
             if let Some(node) = result.map_err(report_error)? {
                 state.unlinked_files.lock().insert(node);
@@ -164,8 +187,18 @@ impl AsyncFilesystem for Operations {
         }
     }
 
-    async fn getattr(&self, context: &RequestContext, number: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
-        let attributes = run_query(context, self.state.read_attributes(&*self.state.get_inode(number)?)).await?;
+    async fn getattr(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+    ) -> Result<AttrResponse> {
+        let inode = self.state.get_inode(number)?;
+        let attributes = run_query(context, self.state.read_attributes(&inode)).await?;
+        if handle.is_some() {
+            // This is `lseek`, which holds the inode's lock, and uses the kernel's size instead of the reply.
+            run_query(context, self.state.synchronize_size(context, &inode, || true)).await?;
+        }
         Ok(AttrResponse::new(get_lifetime(&attributes), attributes))
     }
 
@@ -173,17 +206,35 @@ impl AsyncFilesystem for Operations {
         &self,
         context: &RequestContext,
         number: INodeNo,
-        changes: SetAttr,
+        mut changes: SetAttr,
         handle: Option<FileHandle>,
         _: bool,
     ) -> Result<AttrResponse> {
         let (inode, size) = (self.state.get_inode(number)?, changes.size);
-        if let (Some(handle), Some(size)) = (handle, size)
-            && inode.is_rollback(handle, size)
+        if let Some(size) = size.filter(|&size| handle.is_some() && inode.kernel_size.lock().is_candidate(size))
+            && !run_query(context, is_truncation_call(context).map(Ok)).await?
         {
-            let attributes = run_query(context, self.state.read_attributes(&inode)).await?;
-            let response = AttrResponse::new(get_lifetime(&attributes), attributes);
-            return if attributes.size == size { Ok(response) } else { Err(Errno::ESTALE) };
+            return run_query(context, self.confirm_size(&inode, size)).await;
+        }
+        let permission_check = self.state.prepare_permission_check(context, &inode).await;
+        // For a write, truncation or `chown`, the kernel sends its cached mode without the set-ID bits. Storing that
+        // would undo another host's `chmod`.
+        let clears_set_id_bits = match changes.mode.map(|mode| mode.bits()) {
+            None => false,
+            Some(mode) => {
+                size.is_some()
+                    || changes.uid.or(changes.gid).is_some()
+                    || permission_check.as_ref().is_some_and(|(credentials, current)| {
+                        !credentials.has_owner_rights(current.uid)
+                            && mode != current.perm
+                            && mode == clear_set_id_bits(current.perm)
+                    })
+                    || run_query(context, find_write_call(context, number).map(Ok)).await?.is_some()
+            }
+        };
+        changes.mode.take_if(|_| clears_set_id_bits);
+        if let Some((credentials, current)) = permission_check {
+            credentials.check_changes(&current, &changes, handle.is_some())?;
         }
         let attributes = AttributeChanges {
             mode: changes.mode.map(|mode| mode.bits()),
@@ -197,6 +248,9 @@ impl AsyncFilesystem for Operations {
             },
         };
         let change = |state: Arc<MountState>| async move {
+            if clears_set_id_bits {
+                state.file_system.update_mode(inode.node, clear_set_id_bits).await.map_err(report_error)?;
+            }
             if let Some(size) = size {
                 inode.check_truncation(size)?;
                 let file = state.file_system.open_node(inode.node, true).await.map_err(report_error)?;
@@ -204,6 +258,7 @@ impl AsyncFilesystem for Operations {
             }
             // Otherwise the close would replace the time, on account of earlier writes.
             if attributes.modification_time.is_some() {
+                let _guard = inode.time_lock.write().await;
                 inode.store_modification_time().await?;
             }
             if attributes != AttributeChanges::default() {
@@ -291,11 +346,12 @@ impl AsyncFilesystem for Operations {
         }
         let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
         let (new_parent, new_name) = (self.state.get_node(new_parent)?, new_name.as_bytes().to_vec());
+        let file_system = self.state.restrict_file_system(context).await;
         let rename = |state: Arc<MountState>| async move {
             // A process may be between its lookup and its open, so a replaced file stays until the kernel forgets it.
             let is_referenced = |node: Node| state.get_inode(INodeNo(node.get_inode_number())).is_ok();
             let (source, target) = ((parent, &name[..]), (new_parent, &new_name[..]));
-            let result = state.file_system.rename_entry(source, target, flags.is_empty(), is_referenced).await;
+            let result = file_system.rename_entry(source, target, flags.is_empty(), is_referenced).await;
             state.invalidate_attributes(parent);
             state.invalidate_attributes(new_parent);
             let replaced = result.map_err(report_error)?;
@@ -326,7 +382,21 @@ impl AsyncFilesystem for Operations {
     }
 
     async fn open(&self, context: &RequestContext, number: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
-        run_query(context, self.open_descriptor(context, &self.state.get_inode(number)?, flags)).await
+        let inode = self.state.get_inode(number)?;
+        let open = async {
+            if let Some((credentials, attributes)) = self.state.prepare_permission_check(context, &inode).await {
+                credentials.check_open(&attributes, flags)?;
+            }
+            // The kernel may have ignored the size in the lookup's reply. `lseek` repeats a failed update.
+            let is_closed = || inode.get_writer().is_none();
+            if is_closed() {
+                let _ = self.state.synchronize_size(context, &inode, is_closed).await;
+            } else {
+                inode.store_size(|| false).await;
+            }
+            self.open_descriptor(context, &inode, flags).await
+        };
+        run_query(context, open).await
     }
 
     async fn read(
@@ -341,7 +411,12 @@ impl AsyncFilesystem for Operations {
     ) -> Result<ReadResponse> {
         // Only a read that bypasses the page cache has a `lock_owner`.
         let target = if lock_owner.is_some() { ReadTarget::CallerBuffer } else { ReadTarget::OwnPages };
-        self.state.get_inode(number)?.serve_read(context, (handle, open_flags), offset, length, target).await
+        let inode = self.state.get_inode(number)?;
+        let bytes = inode.serve_read(context, (handle, open_flags), offset, length, target).await?;
+        if target == ReadTarget::CallerBuffer && !bytes.is_empty() {
+            run_query(context, self.state.raise_size_after_read(&inode, offset + bytes.len() as u64).map(Ok)).await?;
+        }
+        Ok(ReadResponse::new(bytes))
     }
 
     async fn write(
@@ -357,7 +432,7 @@ impl AsyncFilesystem for Operations {
     ) -> Result<u32> {
         let (inode, byte_count) = (self.state.get_inode(number)?, data.len() as u32);
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return Err(reject_writable_mapping(number));
+            return Err(inode.reject_page_write());
         }
         let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         self.state
@@ -381,6 +456,10 @@ impl AsyncFilesystem for Operations {
         _: CopyFileRangeFlags,
     ) -> Result<u64> {
         let (source, target) = (self.state.get_inode(source_number)?, self.state.get_inode(target_number)?);
+        if source.kernel_size.lock().is_candidate(source_offset.saturating_add(length)) {
+            // The kernel may have shortened this call to its size, and would end the next one without a request.
+            run_query(context, self.state.refresh_size(&source)).await?;
+        }
         let length = length.min(COPY_BYTES_MAX) as usize;
         let mut buffer = Buffer::allocate(length);
         let read = source.read_bytes(source_handle, source_offset, &mut buffer.as_mut()[..length]);
@@ -394,11 +473,14 @@ impl AsyncFilesystem for Operations {
         Ok(byte_count as u64)
     }
 
-    async fn flush(&self, _: &RequestContext, number: INodeNo, _: FileHandle, _: LockOwner) -> Result<()> {
+    async fn flush(&self, _: &RequestContext, number: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
         let inode = self.state.get_inode(number)?;
         // The task starts at once, so the time is stored even if the timeout expires behind other detached changes.
         let store_time = inode.store_modification_time();
-        let task = tokio::spawn(async move { inode.check_mappings().await.and(store_time.await) });
+        let task = tokio::spawn(async move {
+            let _guard = inode.time_lock.read().await;
+            inode.check_mappings(handle).await.and(store_time.await)
+        });
         let change = task.map(|result| result.unwrap_or(Err(Errno::EIO)));
         self.state.detached_changes.run_change(tokio::time::sleep(CLOSE_TIMEOUT).map(Ok), change).await
     }
@@ -415,15 +497,19 @@ impl AsyncFilesystem for Operations {
         Ok(())
     }
 
-    async fn fsync(&self, context: &RequestContext, number: INodeNo, _: FileHandle, _: bool) -> Result<()> {
+    async fn fsync(&self, context: &RequestContext, number: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
         let inode = self.state.get_inode(number)?;
         let sync = |state: Arc<MountState>| async move {
             inode.invalidate_caches().await;
-            state.refresh_size(&inode).await?;
+            state.read_attributes(&inode).await?;
+            let guard = inode.time_lock.read().await;
             inode.store_modification_time().await?;
-            inode.check_mappings().await
+            drop(guard);
+            inode.check_mappings(handle).await.and(Ok(inode))
         };
-        self.state.run_change(context, Repetition::Safe, sync).await
+        let inode = self.state.run_change(context, Repetition::Safe, sync).await?;
+        // The caller holds the inode's lock. `lseek` repeats a failed update.
+        run_query(context, self.state.synchronize_size(context, &inode, || true).map(|_| Ok(()))).await
     }
 
     async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {

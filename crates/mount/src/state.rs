@@ -1,6 +1,7 @@
 //! What the requests of a mount share, and the conversions between FUSE's types and those of the files crate.
 
 use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -32,6 +33,8 @@ const SPACE_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct MountState {
     pub(crate) file_system: FileSystem,
+    pub(crate) mount_directory: PathBuf,
+    pub(crate) enforces_permissions: bool,
     /// Set before the first request, except for a snapshot, whose pages never change.
     pub(crate) notifier: OnceLock<KernelNotifier>,
     /// `None` if this mount may not use passthrough.
@@ -78,9 +81,11 @@ impl Drop for InodeReference<'_> {
 }
 
 impl MountState {
-    pub(crate) fn new(file_system: FileSystem) -> Self {
+    pub(crate) fn new(file_system: FileSystem, mount_directory: PathBuf, enforces_permissions: bool) -> Self {
         Self {
             file_system,
+            mount_directory,
+            enforces_permissions,
             notifier: OnceLock::new(),
             backing_files: Mutex::default(),
             open_files: Mutex::default(),
@@ -213,7 +218,7 @@ impl MountState {
     /// Updates the kernel's size, at which `copy_file_range` ends without asking for a current one.
     pub(crate) async fn refresh_size(&self, inode: &Inode) -> Result<()> {
         self.read_attributes(inode).await?;
-        inode.store_size().await;
+        inode.store_size(|| false).await;
         Ok(())
     }
 

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochstore_stripe::Buffer;
-use fuser::asynchronous::{ReadResponse, RequestContext, Result};
+use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, FileHandle, OpenFlags};
 use futures::FutureExt;
 
 use crate::caller::{WriteCall, check_page_read, find_write_call};
 use crate::inode::Inode;
-use crate::interrupts::{Repetition, run_query};
+use crate::interrupts::{Repetition, run_cancellable, run_query};
 use crate::state::{MountState, print_error};
 use crate::write_calls::PartialCall;
 
@@ -41,7 +41,7 @@ impl Inode {
         offset: u64,
         length: u32,
         target: ReadTarget,
-    ) -> Result<ReadResponse> {
+    ) -> Result<Bytes> {
         let mut buffer = Buffer::allocate(length as usize);
         let bytes = &mut buffer.as_mut()[..length as usize];
         let read = async {
@@ -54,14 +54,11 @@ impl Inode {
             }
             self.read_pages(handle, offset, bytes, target).await
         };
-        let byte_count = run_query(context, read).await?;
-        Ok(ReadResponse::new(buffer.freeze().slice(..byte_count)))
-    }
-
-    /// After a failed write of AIO or io_uring, the kernel truncates to its own size, which would erase other hosts'
-    /// writes. Returns whether a truncation to `size` may be that one. The kernel ignores its failure.
-    pub(crate) fn is_rollback(&self, handle: FileHandle, size: u64) -> bool {
-        self.rollback_handle.lock().take() == Some(handle) && self.kernel_size.lock().is_candidate(size)
+        // A page fault inside a system call turns `EINTR` into `EFAULT`. In a snapshot, `read` uses pages too.
+        let is_page_fault = target != ReadTarget::CallerBuffer && !self.is_immutable();
+        let repetition = if is_page_fault { Repetition::Unsafe } else { Repetition::Safe };
+        let byte_count = run_cancellable(context, repetition, read).await?;
+        Ok(buffer.freeze().slice(..byte_count))
     }
 
     /// FUSE omits the flags of a single call, and sends `RWF_APPEND` as a write at the kernel's size.
@@ -90,26 +87,27 @@ impl MountState {
         request: Bytes,
         clears_set_id_bits: bool,
     ) -> Result<()> {
-        let (previous, mut is_synchronous) = (inode.replace_partial_call(handle, context.pid(), None), false);
-        let write = async {
-            let call = run_query(context, find_write_call(context).map(Ok)).await?;
-            let call = call.as_ref();
-            is_synchronous = call.is_some();
-            let (partial_call, data) = match previous.filter(|previous| previous.is_continued_by(call, offset)) {
-                Some(previous) if previous.is_committed => return Ok(previous.skip_request(call, request.len())),
-                Some(previous) => (previous, request.clone()),
-                None => {
-                    run_query(context, PartialCall::begin_call(call, &self.call_budget, offset, &request).map(Ok))
-                        .await?
-                }
-            };
+        let previous = inode.replace_partial_call(handle, context.pid(), None);
+        // The caller would append the rest of a committed call again.
+        let repetition = if previous.is_some() { Repetition::Unsafe } else { Repetition::Safe };
+        let call = run_cancellable(context, repetition, find_write_call(context, inode.get_number()).map(Ok)).await?;
+        let previous = previous.filter(|previous| previous.is_continued_by(call.as_ref(), offset));
+        let call = call.as_ref().filter(|call| previous.is_some() || !call.has_other_target);
+        let (partial_call, data) = match previous {
+            Some(_) => (previous, request.clone()),
+            None => {
+                run_query(context, PartialCall::begin_call(call, &self.call_budget, offset, &request).map(Ok)).await?
+            }
+        };
+        if !previous.is_some_and(|previous| previous.is_committed) {
             let target = inode.find_write_target(call, open_flags, offset)?;
             self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?;
-            Ok(partial_call.skip_request(call, request.len()))
-        };
-        let result: Result<_> = write.await;
-        *inode.rollback_handle.lock() = (result.is_err() && !is_synchronous).then_some(handle);
-        inode.replace_partial_call(handle, context.pid(), result?);
+        }
+        inode.replace_partial_call(
+            handle,
+            context.pid(),
+            partial_call.and_then(|call| call.skip_request(request.len())),
+        );
         Ok(())
     }
 

@@ -16,13 +16,11 @@ use crate::caller::{WriteCall, WriteSource};
 /// The kernel shortens a longer call to just below this length.
 const CALL_BYTES_LIMIT: usize = 1 << 31;
 
-/// A thread's call of which further requests may follow.
+/// A thread's identified call of which further requests may follow.
 #[derive(Clone, Copy)]
 pub(crate) struct PartialCall {
-    /// `None` if the call is unidentified.
-    source: Option<WriteSource>,
+    call: WriteCall,
     next_offset: u64,
-    /// `usize::MAX` if it is unknown.
     remaining_bytes: usize,
     /// Otherwise each request is committed by itself.
     pub(crate) is_committed: bool,
@@ -49,34 +47,30 @@ impl PartialCall {
         budget: &Arc<WriteBudget>,
         offset: u64,
         request: &Bytes,
-    ) -> (Self, Bytes) {
-        let source = call.map(|call| call.source);
-        let mut partial_call = Self { source, next_offset: offset, remaining_bytes: usize::MAX, is_committed: false };
-        if let Some(call) = call
-            && let Some(ranges) = call.list_ranges().await
+    ) -> (Option<Self>, Bytes) {
+        let Some(&call) = call.filter(|call| !call.has_other_target) else { return (None, request.clone()) };
+        let Some(ranges) = call.list_ranges().await else { return (None, request.clone()) };
+        let total_bytes = ranges.iter().fold(0_usize, |total, [_, length]| total.saturating_add(*length));
+        let partial_call = Self { call, next_offset: offset, remaining_bytes: total_bytes, is_committed: false };
+        if total_bytes > request.len()
+            && let Some(bytes) = call.copy_data(budget, offset, ranges, total_bytes).await
+            // They differ if the call goes to a file system above this one that transforms its bytes.
+            && bytes.starts_with(request)
         {
-            let total_bytes = ranges.iter().fold(0_usize, |total, [_, length]| total.saturating_add(*length));
-            partial_call.remaining_bytes = total_bytes;
-            if total_bytes > request.len()
-                && let Some(bytes) = call.copy_data(budget, offset, ranges, total_bytes).await
-                // They differ if the call goes to a file system above this one that transforms its bytes.
-                && bytes.starts_with(request)
-            {
-                return (Self { remaining_bytes: bytes.len(), is_committed: true, ..partial_call }, bytes);
-            }
+            return (Some(Self { remaining_bytes: bytes.len(), is_committed: true, ..partial_call }), bytes);
         }
-        (partial_call, request.clone())
+        (Some(partial_call), request.clone())
     }
 
-    /// Returns whether a request of `call` at `offset` can belong to this one.
+    /// Returns whether a request of `call` at `offset` belongs to this one. The kernel can end a call early without
+    /// any message, so the offset alone proves nothing.
     pub(crate) fn is_continued_by(&self, call: Option<&WriteCall>, offset: u64) -> bool {
-        self.next_offset == offset && self.source.zip(call).is_none_or(|(source, call)| source == call.source)
+        self.next_offset == offset && call.is_some_and(|call| self.call.is_same_call(call))
     }
 
-    /// Returns what remains after a request of `call`.
-    pub(crate) fn skip_request(self, call: Option<&WriteCall>, byte_count: usize) -> Option<Self> {
+    /// Returns what remains after a request.
+    pub(crate) fn skip_request(self, byte_count: usize) -> Option<Self> {
         Some(Self {
-            source: self.source.or(call.map(|call| call.source)),
             next_offset: self.next_offset + byte_count as u64,
             remaining_bytes: self
                 .remaining_bytes
@@ -109,17 +103,22 @@ impl WriteCall {
     }
 
     async fn list_ranges(&self) -> Option<Vec<MemoryRange>> {
-        let (thread_id, address, count) = match self.source {
+        let (thread_id, address, count, word_bytes) = match self.source {
             WriteSource::Buffer { address, length } => return Some(vec![[address, length]]),
-            WriteSource::Vectors { address, count } => (self.thread_id, address, count.min(libc::UIO_MAXIOV as usize)),
+            WriteSource::Vectors { address, count, word_bytes } => {
+                (self.thread_id, address, count.min(libc::UIO_MAXIOV as usize), word_bytes)
+            }
             WriteSource::Descriptor => return Some(Vec::new()),
         };
         let read_vectors = move || {
-            let mut bytes = vec![0; count * size_of::<MemoryRange>()];
+            let mut bytes = vec![0; count * 2 * word_bytes];
             read_memory(thread_id, &[[address, bytes.len()]], &mut bytes).then_some(bytes)
         };
         let bytes = tokio::task::spawn_blocking(read_vectors).await.ok()??;
-        let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(usize::from_ne_bytes));
+        let words = match word_bytes {
+            4 => Vec::from_iter(bytes.as_chunks().0.iter().map(|&word| u32::from_ne_bytes(word) as usize)),
+            _ => Vec::from_iter(bytes.as_chunks().0.iter().copied().map(usize::from_ne_bytes)),
+        };
         Some(words.as_chunks().0.to_vec())
     }
 

@@ -1,0 +1,19 @@
+# The mount took a request for a part of another call
+
+**Found by.** A model, as a tester and by reading.
+
+**Symptom.** A write after a short one was acknowledged and discarded. A core dump contained the buffer of an interrupted
+`write`. Writes after an AIO write, and those of 32-bit programs, were torn.
+
+**Cause.** A request continued a call if the offset matched, and the buffer did or either call was unidentified. The call's
+descriptor was ignored, and i386 call numbers were read as native ones.
+
+**Fix.** A call is identified only if its descriptor has the request's inode. A request continues it only with the same
+number, arguments and file position. A read of `/proc` waits out a lack of descriptors or memory. i386 calls are translated.
+
+**Cost.** One more read of `/proc` per request. Writes through a stacked file system with other inode numbers are
+unidentified.
+
+**Tests.** `test_write_after_a_short_one_from_the_same_buffer_is_stored`; the cases
+`mount_asynchronous_write_after_short_write_is_lost`, `mount_core_dump_gets_write_buffer`,
+`mount_write_after_asynchronous_write_is_torn` and `mount_32_bit_append_is_torn`.
