@@ -162,10 +162,14 @@ impl Batch<'_> {
         self.commit_after(None).await
     }
 
-    /// Like [`Self::commit`]. The data is sent at once, but takes effect only after `predecessor` has succeeded.
+    /// Like [`Self::commit`]. Contiguous data is sent at once, but takes effect only after `predecessor` has succeeded.
     pub async fn commit_after(self, predecessor: Option<Predecessor>) -> Result<Epoch> {
         let pool = self.container.get_pool();
         let gather_bytes: u64 = self.iter_array_writes().map(ArrayWrite::get_gather_bytes).sum();
+        // The predecessor may need the same budget.
+        if let Some(predecessor) = predecessor.clone().filter(|_| gather_bytes > 0) {
+            predecessor.await?;
+        }
         let _reservation = match gather_bytes {
             0 => None,
             _ => Some(pool.shared.gather_budget.reserve_bytes(gather_bytes as usize).await),

@@ -10,6 +10,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::{Error, Result};
@@ -29,8 +30,13 @@ impl<K, V> Default for Coalescer<K, V> {
 
 impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> Coalescer<K, V> {
     /// Returns the result of a lookup that started after this call. All callers of one key must pass equivalent
-    /// `look_up` functions.
-    pub(crate) async fn run_lookup<F>(&self, key: K, look_up: impl Fn() -> F + Send + 'static) -> Result<V>
+    /// `look_up` functions. They run on `runtime`, which must outlive all callers.
+    pub(crate) async fn run_lookup<F>(
+        &self,
+        runtime: &Handle,
+        key: K,
+        look_up: impl Fn() -> F + Send + 'static,
+    ) -> Result<V>
     where
         F: Future<Output = Result<V>> + Send,
     {
@@ -41,7 +47,7 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> Coalescer
                 entry.insert(vec![sender]);
                 // A task of its own, so that a cancelled caller does not cancel the others.
                 let waiters = Arc::clone(&self.waiters);
-                tokio::spawn(async move {
+                runtime.spawn(async move {
                     while let Some(batch) = take_waiters(&waiters, &key) {
                         let result = look_up().await;
                         batch.into_iter().for_each(|waiter| drop(waiter.send(result.clone())));
@@ -86,7 +92,7 @@ mod tests {
                     Ok(lookup_index)
                 }
             };
-            coalescer.run_lookup((), look_up).await.unwrap()
+            coalescer.run_lookup(&Handle::current(), (), look_up).await.unwrap()
         };
         assert_eq!(join_all([0, 0, 0, 3, 5, 50].map(call_after)).await, [0, 0, 0, 1, 1, 2]);
         assert!(coalescer.waiters.lock().is_empty());

@@ -105,7 +105,13 @@ impl Container {
             let arguments = Arc::clone(&arguments);
             async move { arguments.0.insert_entry_if_absent(&arguments.1, &arguments.2).await }
         };
-        let found = self.get_pool().shared.directory_lookups.creations.run_lookup(key, create).await?;
+        let found = self
+            .get_pool()
+            .shared
+            .directory_lookups
+            .creations
+            .run_lookup(self.get_session().get_runtime(), key, create)
+            .await?;
         Ok(Array::new(self, name, found.value, found.epoch))
     }
 
@@ -166,7 +172,12 @@ impl Container {
             let arguments = Arc::clone(&arguments);
             async move { arguments.0.find_entry(&arguments.1, &arguments.2).await }
         };
-        self.get_pool().shared.directory_lookups.opens.run_lookup((self.get_id(), name.into(), epoch), look_up).await
+        self.get_pool()
+            .shared
+            .directory_lookups
+            .opens
+            .run_lookup(self.get_session().get_runtime(), (self.get_id(), name.into(), epoch), look_up)
+            .await
     }
 
     pub(crate) async fn find_entries(

@@ -102,8 +102,10 @@ impl Container {
         let mut operations = Vec::new();
         for ((name, old), current) in names.iter().zip(old_records).zip(current_entries) {
             operations.push(self.build_name_condition(name, current.as_ref().map(|entry| entry.epoch)));
-            // Put even if unchanged, so that a concurrent deletion cannot leave the restored data without a name.
-            operations.push(old.build_put_operation(name));
+            // The condition suffices for an unchanged name. A put would count as new data against the limits.
+            if current.as_ref().is_none_or(|entry| entry.value != *old) {
+                operations.push(old.build_put_operation(name));
+            }
             operations.extend(self.build_array_mutations(old, &Mutation::Rollback { object: Some(old.object), epoch }));
             if let Some(replacement) = current.map(|entry| entry.value).filter(|record| record.object != old.object) {
                 operations.extend(self.build_destruction(&replacement));

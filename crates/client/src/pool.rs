@@ -205,7 +205,7 @@ impl Pool {
             let (session, request) = (session.clone(), request.clone());
             async move { request_container(&session, request).await }
         };
-        self.shared.container_lookups.run_lookup(key, look_up).await
+        self.shared.container_lookups.run_lookup(self.get_session().get_runtime(), key, look_up).await
     }
 
     /// Sends a request that the pool service answers with `Done`.

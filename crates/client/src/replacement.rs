@@ -88,7 +88,7 @@ impl Container {
         let epoch = self.commit_operations(vec![record.build_put_operation(&staging_name)]).await?;
         let staging = Array::new(self, &staging_name, Versioned { epoch, value: record }, epoch);
         let renewed = staging.clone();
-        let renewal = tokio::spawn(async move {
+        let renewal = self.get_session().get_runtime().spawn(async move {
             loop {
                 sleep(RENEWAL_INTERVAL).await;
                 // The next write or the commit reports a lasting failure.

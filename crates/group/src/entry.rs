@@ -70,8 +70,8 @@ pub(crate) enum Entry {
     LegacyCommit { part: LoggedPart, participants: Vec<GroupId> },
     /// The same for [`Entry::Prepare`].
     LegacyPrepare { part: LoggedPart, coordinator: GroupId },
-    /// The coordinator's decision, at a participant. `None` is an abort.
-    Resolve { id: CommitId, coordinator: GroupId, decision: Option<Epoch> },
+    /// [`Entry::Resolve`] up to format 4. See `GroupIndex::set_legacy_replay`.
+    LegacyResolve { id: CommitId, coordinator: GroupId, decision: Option<Epoch> },
     /// The coordinator refuses a commit for good, unless it has a result already.
     Abort { id: CommitId, error: Error },
     /// Every participant has applied these decisions.
@@ -102,6 +102,10 @@ pub(crate) enum Entry {
     Prepare { part: LoggedPart, coordinator: GroupId },
     /// Closes `epoch`, and makes the array handles stale that were validated below it.
     InvalidateHandles { container: ContainerId, epoch: Epoch },
+    /// The coordinator's decision, at a participant. `None` is an abort.
+    Resolve { id: CommitId, coordinator: GroupId, decision: Option<Epoch> },
+    /// Raises the expiry fence of stripes and copies, but not that of commit ids.
+    ExpireCopies(Generation),
 }
 
 impl Entry {

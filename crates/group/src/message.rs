@@ -157,7 +157,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [1428588676, 4074416292, 3399171432];
+        let expected = [1428588676, 4074416292, 2812203287];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (5, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 
@@ -165,7 +165,7 @@ mod tests {
     fn log_entries_keep_their_encoding_within_a_disk_format_version() {
         assert_eq!(
             (DISK_FORMAT_VERSION, compute_encoding_digest::<Entry>()),
-            (5, 3399171432),
+            (5, 2812203287),
             "the encoding of a log entry has changed: raise DISK_FORMAT_VERSION unless it is unreleased, and add a fixture"
         );
     }

@@ -26,8 +26,9 @@ use crate::entry::{Entry, LogPosition, decode_prefix, split_record};
 use crate::message::{BackupProgress, PeerMessage};
 use crate::state::{FreedStripes, GroupState};
 
-/// Version of the image format, which is its first byte. Version 1 lacks the length of the header.
-const IMAGE_FORMAT_VERSION: u8 = 2;
+/// Version of the image format, which is its first byte. Version 1 lacks the length of the header. Version 3 ends the
+/// header with the fence of copies.
+const IMAGE_FORMAT_VERSION: u8 = 3;
 /// With this many uncommitted records, a leader adds further entries to the next one.
 pub(crate) const PIPELINE_DEPTH_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
 /// While an earlier record is missing, a backup keeps a whole pipeline of records and this many more. With less than a
@@ -268,7 +269,7 @@ type ImageHeader = (GroupConfiguration, GroupState, Vec<Bytes>);
 
 fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: Rope) -> Rope {
     let mut image = Rope::from(Bytes::from_static(&[IMAGE_FORMAT_VERSION]));
-    image.push_delimited(encode(&(configuration, state, records)).into());
+    image.push_delimited(encode(&(configuration, state, records, state.outcomes.copy_fence)).into());
     index.iter_parts().for_each(|part| image.push_part(part.clone()));
     image
 }
@@ -280,7 +281,12 @@ fn split_image(mut image: Rope) -> Result<(ImageHeader, Rope)> {
             let bytes = image.into_bytes();
             decode_prefix(&bytes).map(|(header, index)| (header, bytes.slice_ref(index).into()))
         }
-        Some(IMAGE_FORMAT_VERSION) => Ok((decode(&image.take_delimited().unwrap_or_default())?, image)),
+        Some(2) => Ok((decode(&image.take_delimited().unwrap_or_default())?, image)),
+        Some(IMAGE_FORMAT_VERSION) => {
+            let (mut header, copy_fence): (ImageHeader, _) = decode(&image.take_delimited().unwrap_or_default())?;
+            header.1.outcomes.copy_fence = copy_fence;
+            Ok((header, image))
+        }
         version => Err(Error::Malformed(format!(
             "the replica image has format version {version:?}, expected 1 to {IMAGE_FORMAT_VERSION}"
         ))),

@@ -15,6 +15,9 @@ use crate::records::{
 };
 use crate::update::IndexUpdate;
 
+/// A legacy update with more punches of absent keys gets no tombstones for them, because they could exhaust the memory.
+const LEGACY_EMPTY_PUNCH_COUNT_MAX: usize = 4096;
+
 /// The version index of one group: a deterministic function of the calls that take `&mut self`.
 ///
 /// Those calls cannot fail. Each returns the stripes that it made unreferenced for good, whose fragments the caller
@@ -33,10 +36,18 @@ pub struct GroupIndex {
     pub(crate) entry_count: u64,
     /// Affects no result, and is not in an image.
     pub(crate) write_count: u64,
+    /// Not in an image.
+    pub(crate) is_legacy_replay: bool,
 }
 
 /// Commits and intents.
 impl GroupIndex {
+    /// Sets whether the following updates were logged up to format 4, which stored a tombstone for every punched key.
+    /// Without them the logged retention steps would advance further, and could make an acknowledged write's handle stale.
+    pub fn set_legacy_replay(&mut self, is_legacy_replay: bool) {
+        self.is_legacy_replay = is_legacy_replay;
+    }
+
     /// Checks `update` against the current state. Call it in log order, directly before applying or holding `update`.
     ///
     /// Fails with `Fenced`, `ConditionFailed`, `NotFound` (a destroyed object), `StaleHandle`, `EpochReclaimed` (a
@@ -98,10 +109,10 @@ impl GroupIndex {
     /// Applies write `i` of `update` at `epoch` plus `i` ticks. `epoch` must be above every applied horizon.
     pub fn apply_update(&mut self, update: &IndexUpdate, epoch: Epoch) -> Vec<StripeLocation> {
         self.write_count += u64::from(update.get_write_count());
-        let has_pending_puts = self.has_pending_puts(update);
+        let needs_all_tombstones = self.needs_all_tombstones(update);
         self.modify_container(update.container, |container| {
             let slots = container.hold_stripes(update);
-            container.apply_writes(update, &slots, epoch, has_pending_puts);
+            container.apply_writes(update, &slots, epoch, needs_all_tombstones);
             container.release_stripes(&slots)
         })
     }
@@ -396,6 +407,11 @@ impl GroupIndex {
         })
     }
 
+    fn needs_all_tombstones(&self, update: &IndexUpdate) -> bool {
+        (self.is_legacy_replay && self.count_empty_punches(update) <= LEGACY_EMPTY_PUNCH_COUNT_MAX)
+            || self.has_pending_puts(update)
+    }
+
     /// Returns whether an intent may yet give a value to a key that `update` punches, at an epoch below the punch's.
     fn has_pending_puts(&self, update: &IndexUpdate) -> bool {
         let objects = BTreeSet::from_iter(update.iter_mutations().filter_map(|mutation| match mutation {
@@ -413,11 +429,11 @@ impl GroupIndex {
     fn resolve_intent(&mut self, id: CommitId, epoch: Option<Epoch>) -> Vec<StripeLocation> {
         let Some(intent) = self.intents.remove(&id) else { return Vec::new() };
         self.guard_intents.remove(&id);
-        let has_pending_puts = self.has_pending_puts(&intent.update);
+        let needs_all_tombstones = self.needs_all_tombstones(&intent.update);
         self.memory_bytes -= intent.estimate_memory_bytes();
         self.modify_container(intent.update.container, |container| {
             if let Some(epoch) = epoch {
-                container.apply_writes(&intent.update, &intent.slots, epoch, has_pending_puts);
+                container.apply_writes(&intent.update, &intent.slots, epoch, needs_all_tombstones);
             }
             container.release_stripes(&intent.slots)
         })

@@ -27,13 +27,13 @@ impl Container {
 
     /// `slots` is the result of [`Self::hold_stripes`]. Extents and values in a stripe that it refused are skipped.
     ///
-    /// A key without a value needs a tombstone only if `has_pending_puts`, to hide a put that is applied late.
+    /// A key without a value gets a tombstone only if `needs_all_tombstones`.
     pub fn apply_writes(
         &mut self,
         update: &IndexUpdate,
         slots: &[Option<u32>],
         first_epoch: Epoch,
-        has_pending_puts: bool,
+        needs_all_tombstones: bool,
     ) {
         // An intent need not hold its inline stripes, because it contains their payloads.
         let inline_slots: Vec<_> = (update.iter_inline_stripes())
@@ -47,7 +47,7 @@ impl Container {
             for mutation in mutations {
                 match mutation {
                     Mutation::PunchValue(key)
-                        if !has_pending_puts && self.values.find_visible(key, epoch).is_none() => {}
+                        if !needs_all_tombstones && self.values.find_visible(key, epoch).is_none() => {}
                     _ => self.apply_mutation(mutation, &slots, epoch),
                 }
             }

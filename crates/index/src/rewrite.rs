@@ -197,3 +197,8 @@ impl Container {
         SwapPart { stripe, extent_index: part.extent.index, bounds: part.footprint.bounds.clone() }
     }
 }
+
+/// Returns whether a rewrite reaches half of a plan's limits at the width `data_count_max`.
+pub fn is_full_rewrite(payload_bytes: u32, extent_count: usize, data_count_max: u8) -> bool {
+    u64::from(payload_bytes) >= get_payload_bytes_max(data_count_max) / 2 || extent_count >= PART_COUNT_MAX / 2
+}

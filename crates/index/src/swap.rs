@@ -13,7 +13,7 @@ use crate::coverage::count_covered_bytes;
 use crate::piece::ExtentPiece;
 use crate::records::Swap;
 use crate::records::{SwapPart, SwapTarget};
-use crate::rewrite::{PART_COUNT_MAX, get_payload_bytes_max};
+use crate::rewrite::is_full_rewrite;
 use crate::stripe::{ExtentRef, Origin, StoredExtent};
 use crate::update::validate_location;
 use crate::value_table::{StoredData, StoredValue, ValueSlice};
@@ -22,9 +22,8 @@ impl Container {
     pub fn apply_swap(&mut self, swap: &Swap) -> Vec<StripeLocation> {
         let old_piece_count = self.piece_count;
         if let Some(stripe) = swap.stripe.as_ref().filter(|stripe| is_well_formed(stripe, &swap.targets)) {
-            let half_bytes = get_payload_bytes_max(self.stripes.waste.get_data_count_max()) / 2;
-            let is_full =
-                u64::from(stripe.shape.payload_bytes) >= half_bytes || swap.targets.len() >= PART_COUNT_MAX / 2;
+            let data_count_max = self.stripes.waste.get_data_count_max();
+            let is_full = is_full_rewrite(stripe.shape.payload_bytes, swap.targets.len(), data_count_max);
             let origin = if is_full { Origin::FullRewrite } else { Origin::PartialRewrite };
             let Some(slot) = self.hold_stripe(stripe, origin) else { return Vec::new() };
             self.swap_targets(slot, &swap.targets);

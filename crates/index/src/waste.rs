@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, PARITY_FRAGMENT_COUNT};
 use serde::{Deserialize, Serialize};
 
+use crate::rewrite::is_full_rewrite;
 use crate::stripe::{Origin, Stripe};
 
 /// A stripe is in the first tier for which its excess is above its ideal size divided by this, or in none.
@@ -54,6 +55,10 @@ impl Default for WasteTracker {
 
 pub fn clamp_data_count(data_count: u8) -> u8 {
     data_count.clamp(1, DATA_FRAGMENT_COUNT_MAX as u8)
+}
+
+fn is_intact_full_rewrite(stripe: &Stripe) -> bool {
+    stripe.origin == Origin::FullRewrite && stripe.live_bytes == stripe.payload_bytes
 }
 
 impl WasteTracker {
@@ -105,9 +110,9 @@ impl WasteTracker {
         firsts.map(|&(epoch, _)| epoch).min()
     }
 
-    /// Returns whether `stripe` is below the full width and in a tier.
+    /// Returns whether `stripe` is below the full width and in a tier. Logged archive steps replay through this.
     pub fn is_worth_widening(&self, stripe: &Stripe) -> bool {
-        stripe.data_count < self.data_count_max && self.find_tier(stripe).is_some()
+        stripe.data_count < self.data_count_max && !is_intact_full_rewrite(stripe) && self.find_tier(stripe).is_some()
     }
 
     fn iter_active_tiers(&self, is_at_rest: bool, archived_bytes: u64) -> impl Iterator<Item = &Tier> {
@@ -131,14 +136,17 @@ impl WasteTracker {
         if stripe.origin == Origin::InlineCommit {
             return Some((&mut self.inline_tier, 0));
         }
+        // The width may have grown since the rewrite.
+        let is_final = stripe.data_count >= self.data_count_max
+            || is_full_rewrite(stripe.payload_bytes, stripe.extents.len(), self.data_count_max);
+        if is_intact_full_rewrite(stripe) && is_final {
+            return None;
+        }
         self.find_tier(stripe).map(|(index, excess_bytes)| (&mut self.tiers[index], excess_bytes))
     }
 
     /// Returns the index of the tier of a stripe with fragments, and its excess.
     fn find_tier(&self, stripe: &Stripe) -> Option<(usize, u64)> {
-        if stripe.origin == Origin::FullRewrite && stripe.live_bytes == stripe.payload_bytes {
-            return None;
-        }
         let ideal_bytes = self.get_ideal_bytes(stripe.live_bytes.into());
         let overhead_bytes = FRAGMENT_OVERHEAD_BYTES * stripe.get_shape().get_width() as u64;
         let excess_bytes = (stripe.get_stored_bytes() + overhead_bytes).saturating_sub(ideal_bytes);

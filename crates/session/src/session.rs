@@ -114,6 +114,11 @@ impl Session {
         &self.shared.credential
     }
 
+    /// Returns the runtime of the session's background tasks. That of a caller may end earlier.
+    pub fn get_runtime(&self) -> &Handle {
+        &self.shared.runtime
+    }
+
     /// Returns the settings.
     pub fn get_options(&self) -> &SessionOptions {
         &self.shared.options

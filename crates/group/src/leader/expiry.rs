@@ -54,14 +54,14 @@ impl Leader {
         }
     }
 
-    /// Moves the fence past `generation` without waiting for the window. Any fence is safe: the window only spares slow
-    /// clients a retry. No recorded result is dropped, so a repeated commit still gets its answer.
+    /// Moves the fence of copies past `generation` without waiting for the window. Any fence is safe: the window only spares slow
+    /// clients a retry. Commit ids stay valid, so a repeated commit still gets its answer.
     pub(super) fn expire_early(&mut self, generation: Generation, context: &mut Context) {
         let fence_max = context.get_clock().to_generation().0.saturating_sub(EARLY_FENCE_LAG);
         let fence = Generation(generation.0.saturating_add(1).min(fence_max));
         if fence > self.replica.state.outcomes.get_fence() {
             context.count_rare_event("expiry fence moved early");
-            self.append_entry(Entry::Expire { fence, position: LogPosition(0) }, Waiter::Nothing, context);
+            self.append_entry(Entry::ExpireCopies(fence), Waiter::Nothing, context);
         }
     }
 

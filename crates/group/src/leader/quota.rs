@@ -1,7 +1,7 @@
 //! Enforces the containers' quotas, and reports the group's usage of them to the pool service.
 //!
 //! A commit is checked against the cached catalog, without any message. Between two reports, a group may use its *share*:
-//! the remaining bytes divided by the count of groups, and at least one commit. It reports when it has used half of that, so
+//! the remaining bytes divided by the count of groups, and one more commit. It reports when it has used half of that, so
 //! a commit waits only close to the limit. See `journal/container-quota.md`.
 
 use std::collections::BTreeMap;
@@ -71,7 +71,7 @@ impl Leader {
         let (group, (stored_bytes, account)) = (self.group, self.get_account(container, quota));
         let applied_bytes = stored_bytes.saturating_sub(account.reported_bytes.unwrap_or(stored_bytes));
         let unreported_bytes = account.admitted_bytes.max(applied_bytes);
-        if result.is_ok() && unreported_bytes > 0 && unreported_bytes + byte_count > compute_share(quota, context) {
+        if result.is_ok() && unreported_bytes > compute_share(quota, context) {
             context.count_rare_event("commit waited for a usage report");
             let reason =
                 format!("container {container} is close to its quota, and the pool service must count its usage");

@@ -108,8 +108,10 @@ impl GroupState {
         if self.intents.contains_key(&header.id) {
             return Err(refuse(Error::InvalidArgument(format!("commit {} has two coordinators", header.id))));
         }
-        for stripe in update.get_stripes() {
-            self.outcomes.check_generation(stripe.id.generation).map_err(refuse)?;
+        let fence = self.outcomes.get_fence();
+        if update.get_stripes().iter().any(|stripe| stripe.id.generation < fence) {
+            // A fence above the id would tell the client that its result may have been dropped.
+            return Err(refuse(Error::Expired { fence: fence.min(header.id.generation) }));
         }
         if !are_receipts_valid {
             return Err(Outcome::StaleReceipt);
@@ -192,5 +194,43 @@ impl GroupState {
         let result = self.outcomes.get_outcome(id).unwrap_or(Err(error));
         self.outcomes.record_outcome(id, 0, result.clone(), self.position);
         Outcome::Epoch(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{CommitPart, Generation, ObjectId, ServerId, ServerInstance};
+
+    use super::*;
+    use crate::entry::{CommitHeader, Entry};
+
+    fn build_part(sequence: u32, mutation: Mutation) -> LoggedPart {
+        let id = CommitId { generation: Generation(1), client: 1, sequence };
+        let part = CommitPart { group: GroupId(0), stripes: Vec::new(), writes: vec![vec![mutation]] };
+        LoggedPart {
+            header: CommitHeader { id, completed_below: 0, minimum_epoch: Epoch::ZERO, fence_token: None },
+            update: IndexUpdate::new(ContainerId(1), part).unwrap(),
+            are_receipts_valid: true,
+        }
+    }
+
+    #[test]
+    fn a_format_4_log_keeps_a_write_beside_the_intent_to_destroy_its_array() {
+        let (object, options) = (
+            ObjectId(1),
+            HostOptions::new(ServerInstance { server: ServerId(0), incarnation: Default::default() }, 0, 1),
+        );
+        let mut state = GroupState::new(GroupId(0));
+        let mut apply_entry = |entry| state.apply_entry(entry, &options, &mut FreedStripes::default());
+        apply_entry(Entry::LegacyPrepare {
+            part: build_part(1, Mutation::DestroyObject(object)),
+            coordinator: GroupId(1),
+        });
+        let part = build_part(2, Mutation::WriteExtents { object, validated_epoch: Epoch::ZERO, extents: Vec::new() });
+        assert!(matches!(
+            apply_entry(Entry::Commit { part: part.clone(), participants: Vec::new() }),
+            Outcome::Blocked(_)
+        ));
+        assert!(matches!(apply_entry(Entry::LegacyCommit { part, participants: Vec::new() }), Outcome::Epoch(Ok(_))));
     }
 }

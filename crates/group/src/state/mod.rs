@@ -87,7 +87,9 @@ impl GroupState {
 
     /// Applies one entry of the record at `self.position`.
     pub fn apply_entry(&mut self, entry: Entry, options: &HostOptions, freed: &mut FreedStripes) -> Outcome {
-        let is_legacy = matches!(entry, Entry::LegacyCommit { .. } | Entry::LegacyPrepare { .. });
+        let is_legacy =
+            matches!(entry, Entry::LegacyCommit { .. } | Entry::LegacyPrepare { .. } | Entry::LegacyResolve { .. });
+        self.index.set_legacy_replay(is_legacy);
         match entry {
             Entry::Commit { part, participants } | Entry::LegacyCommit { part, participants } => {
                 return self.apply_commit(&part, participants, is_legacy, options, freed);
@@ -103,7 +105,9 @@ impl GroupState {
             }
             Entry::Abort { id, error } => return self.apply_abort(id, error),
             Entry::Maintain(command) => return self.apply_maintenance(&command, options, freed),
-            Entry::Resolve { id, coordinator, decision } => self.apply_resolve(id, coordinator, decision, freed),
+            Entry::Resolve { id, coordinator, decision } | Entry::LegacyResolve { id, coordinator, decision } => {
+                self.apply_resolve(id, coordinator, decision, freed)
+            }
             Entry::Forget(ids) => {
                 for id in &ids {
                     self.decisions.remove(id);
@@ -112,6 +116,7 @@ impl GroupState {
             Entry::Close(epoch) => self.close_epoch(epoch),
             Entry::Members(members) => self.members = members,
             Entry::Expire { fence, position } => self.outcomes.expire_outcomes(fence, position),
+            Entry::ExpireCopies(fence) => self.outcomes.copy_fence = self.outcomes.copy_fence.max(fence),
             Entry::Retain(step) => {
                 self.close_epoch(step.retention.horizon);
                 if !self.containers.is_deleted(step.container) {

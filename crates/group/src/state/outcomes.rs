@@ -13,6 +13,9 @@ use crate::entry::LogPosition;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct OutcomeTable {
     fence: Generation,
+    /// Refuses stripes and copies, but no commit id. An image stores it after the table.
+    #[serde(skip)]
+    pub copy_fence: Generation,
     /// No result depends on its order of iteration.
     clients: HashMap<u64, ClientRecord>,
     result_count: usize,
@@ -50,8 +53,9 @@ impl ClientRecord {
 }
 
 impl OutcomeTable {
+    /// Returns the fence of stripes and copies.
     pub fn get_fence(&self) -> Generation {
-        self.fence
+        self.fence.max(self.copy_fence)
     }
 
     /// Returns the count of client records and results.
@@ -77,9 +81,10 @@ impl OutcomeTable {
         self.clients.values().map(|client| client.generation_max)
     }
 
-    /// Refuses a generation below the fence.
+    /// Refuses a stripe or a copy below their fence.
     pub fn check_generation(&self, generation: Generation) -> Result<()> {
-        if generation < self.fence { Err(Error::Expired { fence: self.fence }) } else { Ok(()) }
+        let fence = self.get_fence();
+        if generation < fence { Err(Error::Expired { fence }) } else { Ok(()) }
     }
 
     /// Returns the first result of `id`, or `Expired` if that may have been dropped, or `None` if `id` is new.
@@ -92,7 +97,7 @@ impl OutcomeTable {
                 return Some(Err(Error::Expired { fence: self.fence }));
             }
         }
-        self.check_generation(id.generation).err().map(Err)
+        (id.generation < self.fence).then_some(Err(Error::Expired { fence: self.fence }))
     }
 
     /// Records the result of `id` unless it has one, and drops its client's results below `completed_below`.

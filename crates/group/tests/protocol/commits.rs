@@ -190,3 +190,19 @@ fn a_deleted_container_is_refused_and_its_state_is_dropped() {
     assert!(matches!(cluster.commit(&late), Err(Error::NotFound(_))));
     assert_eq!(cluster.classify_copy(FIRST, &late.parts[0].stripes[0]), (1, 0));
 }
+
+#[test]
+fn an_early_fence_refuses_the_stripes_of_a_commit_but_not_its_id_also_after_a_failover() {
+    let mut cluster = Cluster::start(1);
+    let mut commit = cluster.build_commit(&[FIRST], 1);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.call_group(FIRST, GroupRequest::Expire(commit.id.generation)).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let leader = cluster.get_leader(FIRST);
+    cluster.kill_server(leader);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.repair_receipts(&mut commit);
+    assert_eq!(cluster.commit(&commit), Err(Error::Expired { fence: commit.id.generation }));
+    commit.parts = cluster.build_commit(&[FIRST], 1).parts;
+    cluster.commit(&commit).unwrap();
+}
