@@ -111,7 +111,7 @@ async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
 
     let mut replay = TcpStream::connect(&server.address).await.unwrap();
     replay.write_all(&[&frames[0][..], &frames[2]].concat()).await.unwrap();
-    read_message::<Challenge>(&mut replay, FrameKind::Handshake).await;
+    read_message::<Challenge>(&mut replay, FrameKind::Handshake).await.2.unwrap();
     assert_contains(read_message::<Error>(&mut replay, FrameKind::Refusal).await, "does not match");
 }
 
