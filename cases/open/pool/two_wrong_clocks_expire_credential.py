@@ -49,7 +49,9 @@ def check_behaviour(pool):
             f"server-{index}/server.toml", environment if has_wrong_clock else None, stderr=subprocess.DEVNULL
         )
         (pool.directory / f"server-{index}" / "pid").write_text(f"{process.pid}\n")
-        assert_true(wait_until(lambda: is_serving(index, incarnation), 60), f"unexpected: server {index} does not serve")
+        assert_true(
+            wait_until(lambda: is_serving(index, incarnation), 60), f"unexpected: server {index} does not serve"
+        )
         time.sleep(0.3)
         assert_true(not errors, f"after restart {restart_index + 1}, a write with a valid credential failed: {errors}")
     return f"no write failed during {RESTART_COUNT} restarts"

@@ -10,7 +10,16 @@ import shutil
 import time
 
 from operator_support import IS_CONTROL, ServerProcesses
-from support import MIB, assert_success, assert_true, describe_process, run_case, verify_checkpoint, wait_until, write_checkpoint
+from support import (
+    MIB,
+    assert_success,
+    assert_true,
+    describe_process,
+    run_case,
+    verify_checkpoint,
+    wait_until,
+    write_checkpoint,
+)
 
 START_COUNT = 4
 # A server stores a new pool map within 3 s.

@@ -50,7 +50,9 @@ def check_behaviour(pool):
     servers.stop_servers()
     servers.start_servers(indexes)
     pool.run_command("wait", "--timeout", 60, check=False)
-    with assert_success("after a restart without the resumed server, a read of the checkpoint written after the restore"):
+    with assert_success(
+        "after a restart without the resumed server, a read of the checkpoint written after the restore"
+    ):
         verify_checkpoint(epochstore.connect().container("run"), 2)
     return "the checkpoint is intact"
 
