@@ -27,7 +27,12 @@ impl Lease {
         let (stop, stopped) = oneshot::channel();
         Ok(Self(Mutex::new(Some((
             stop,
-            tokio::spawn(maintain_snapshot(container.clone(), key, source.epoch, stopped)),
+            container.get_pool().get_session().get_runtime().spawn(maintain_snapshot(
+                container.clone(),
+                key,
+                source.epoch,
+                stopped,
+            )),
         )))))
     }
 

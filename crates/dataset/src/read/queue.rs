@@ -86,12 +86,13 @@ impl GetQueue {
         self.progress.borrow().1.clone().map_or(Ok(()), Err)?;
         if let Some(request) = request {
             if !state.has_worker {
-                let options = variable.checkpoint.container.get_pool().get_session().get_options();
+                let session = variable.checkpoint.container.get_pool().get_session();
+                let options = session.get_options();
                 let limit = match &variable.storage {
                     Storage::Streams(checkpoint, _) => checkpoint.limit.clone(),
                     Storage::Array(_) => Arc::new(BufferLimit::new(options.get_buffer_bytes as u64)),
                 };
-                tokio::spawn(self.clone().run_worker(limit));
+                session.get_runtime().spawn(self.clone().run_worker(limit));
             }
             state.unplanned.push_back(QueuedGet { variable: variable.clone(), request, output });
             (state.started_count, state.has_worker) = (state.started_count + 1, true);
