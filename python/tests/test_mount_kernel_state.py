@@ -80,3 +80,16 @@ def test_write_after_a_short_one_from_the_same_buffer_is_stored(tmp_path: Path) 
         os.pwrite(source.fileno(), expected, 0)
         assert executor.submit(file.write, buffer).result() == len(expected)
         assert (directory / "file").read_bytes()[offset:].count(b"b") == len(expected)
+
+
+def test_restored_directory_keeps_its_inode_number(run: epochstore.Run, mounts: tuple[Path, Path]) -> None:
+    directory = mounts[0] / "directory"
+    directory.mkdir()
+    expected = directory.stat().st_ino
+    run.create_snapshot("before")
+    descriptor = os.open(directory, os.O_RDONLY)
+    directory.rmdir()
+    run.roll_back("before")
+    (directory / "file").touch()
+    assert (directory.stat().st_ino, [path.name for path in directory.iterdir()]) == (expected, ["file"])
+    os.close(descriptor)

@@ -1,5 +1,7 @@
 //! Looks up, lists, creates, removes and renames the entries of directories.
 
+use std::time::UNIX_EPOCH;
+
 use bytes::Bytes;
 use epochstore_client::{KeyRange, ReadPosition, Versioned};
 use epochstore_protocol::{CHUNK_BYTES_MAX, draw_random_bytes, draw_random_id};
@@ -9,9 +11,10 @@ use crate::error::{quote_name, reject_argument};
 use crate::format::{
     CHANGE_AKEY, Key, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY, Record, Shard, decode_value,
 };
+use crate::metadata::StoredRecord;
 use crate::transaction::Transaction;
 use crate::unlinked::build_unlinked_key;
-use crate::{Creator, FileError, FileSystem, Result};
+use crate::{Creator, FileError, FileSystem, ObservedNode, Result};
 
 const CHUNK_BYTES_MIN: u64 = 4096;
 /// Chunks are large so that each of many interleaving writers has a wide stripe in each. See `journal/files.md`.
@@ -113,6 +116,17 @@ impl FileSystem {
         new_node: NewNode,
         creator: Creator,
     ) -> Result<Node> {
+        Ok(self.create_observed_node(directory, name, new_node, creator).await?.metadata.node)
+    }
+
+    /// Like [`Self::create_entry`], but returns the state that the commit has stored.
+    pub async fn create_observed_node(
+        &self,
+        directory: Node,
+        name: &[u8],
+        new_node: NewNode,
+        creator: Creator,
+    ) -> Result<ObservedNode> {
         self.check_writable()?;
         // The commit has no condition on this record, which would add the parent's group to every creation.
         let parent = self.read_record(directory).await?.value;
@@ -134,11 +148,13 @@ impl FileSystem {
             }
             transaction.put_entry(directory, name, node)?;
             transaction.put_value(&node.build_record_key(), &record)?;
-            transaction.put_time(&node.build_time_key(), None)?;
+            let modification_time = transaction.put_time(&node.build_time_key(), None)?;
             if kind == NodeKind::Directory {
                 node.build_shard_keys(PRESENCE_AKEY).iter().try_for_each(|key| transaction.put_value(key, &()))?;
             }
-            transaction.commit().await.and(Ok(node))
+            let epoch = transaction.commit().await?;
+            let stored = StoredRecord { value: record.clone(), write_epoch: epoch, read_epoch: epoch };
+            Ok(stored.describe_node(node, 0, modification_time, UNIX_EPOCH + epoch.to_unix_time()))
         })
         .await
     }
@@ -230,12 +246,12 @@ impl Transaction<'_> {
 
     fn put_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
         directory.build_entry_keys(name, node).iter().try_for_each(|key| self.put_value(key, &node))?;
-        self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None)
+        self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None).map(drop)
     }
 
     fn remove_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
         self.remove_values(&directory.build_entry_keys(name, node))?;
-        self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None)
+        self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None).map(drop)
     }
 
     /// Destroys a node that loses its name. An open file is instead recorded as unlinked, and returned.

@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
 use crate::format::{FILE_BYTES_MAX, Record, SET_ID_BITS, decode_value, encode_value};
+use crate::metadata::StoredRecord;
 use crate::open_files::SharedState;
 use crate::read::ReadCache;
 use crate::reservation::ReservedRange;
 use crate::size::FileSize;
 use crate::write_queue::{BlockBuilder, FileWrites, copy_bytes, create_write_buffer};
-use crate::{BufferLimits, Creator, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, Result};
+use crate::{BufferLimits, Creator, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, ObservedNode, Result};
 
 /// Whether opening a file creates it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,13 +160,27 @@ impl FileSystem {
         is_writable: bool,
         clears_set_id_bits: bool,
     ) -> Result<File> {
+        self.check_open(node, &label, is_writable)?;
+        self.open_record(node, label, is_writable, clears_set_id_bits, &self.read_record(node).await?)
+    }
+
+    pub(crate) fn check_open(&self, node: Node, label: &str, is_writable: bool) -> Result<()> {
         match node.kind {
-            NodeKind::File if is_writable => self.check_writable()?,
-            NodeKind::File => {}
-            NodeKind::Directory => return Err(FileError::IsDirectory(label)),
-            NodeKind::SymbolicLink => return Err(FileError::IsSymbolicLink(label)),
+            NodeKind::File if is_writable => self.check_writable(),
+            NodeKind::File => Ok(()),
+            NodeKind::Directory => Err(FileError::IsDirectory(label.into())),
+            NodeKind::SymbolicLink => Err(FileError::IsSymbolicLink(label.into())),
         }
-        let record = self.read_record(node).await?;
+    }
+
+    pub(crate) fn open_record(
+        &self,
+        node: Node,
+        label: String,
+        is_writable: bool,
+        clears_set_id_bits: bool,
+        record: &StoredRecord,
+    ) -> Result<File> {
         let handle = FileHandle {
             container: self.get_container().export_handle(),
             snapshot_epoch: self.snapshot_epoch,
@@ -243,7 +258,7 @@ impl File {
         // A write leaves the queue only after its commit, so this order misses none.
         let queued_end = self.find_queued_end().await;
         let cache_token = self.begin_cache_update();
-        let (metadata, size) = self.0.file_system.read_metadata(self.get_node()).await?;
+        let (ObservedNode { metadata, .. }, size) = self.0.file_system.read_metadata(self.get_node()).await?;
         if let Some(size) = size {
             self.store_size(cache_token, size);
         }

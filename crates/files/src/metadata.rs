@@ -10,7 +10,7 @@ use crate::error::reject_argument;
 use crate::format::{CHANGE_AKEY, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_value};
 use crate::size::FileSize;
 use crate::times::find_modification_time;
-use crate::{FileError, FileSystem, Result};
+use crate::{FileError, FileSystem, ObservedNode, Result};
 
 /// The properties of a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +55,19 @@ pub(crate) struct StoredRecord {
 }
 
 impl StoredRecord {
+    pub(crate) fn describe_node(
+        self,
+        node: Node,
+        file_size: u64,
+        modification_time: SystemTime,
+        change_time: SystemTime,
+    ) -> ObservedNode {
+        let Record { mode, user_id, group_id, link_target, .. } = self.value.clone();
+        let size = if node.kind == NodeKind::File { file_size } else { link_target.len() as u64 };
+        let metadata = Metadata { node, size, mode, user_id, group_id, modification_time, change_time, link_target };
+        ObservedNode { metadata, record: self }
+    }
+
     pub(crate) fn decode(node: Node, read_epoch: Epoch, stored: Option<&Versioned<Bytes>>) -> Result<Self> {
         let write_epoch = stored.map_or(Epoch::ZERO, |stored| stored.epoch);
         Ok(Self { value: decode_record(node, stored)?, write_epoch, read_epoch })
@@ -64,11 +77,11 @@ impl StoredRecord {
 impl FileSystem {
     /// Returns the stored properties of a node. The size of a file costs a request to each group that may hold its data.
     pub async fn get_metadata(&self, node: Node) -> Result<Metadata> {
-        Ok(self.read_metadata(node).await?.0)
+        Ok(self.observe_node(node).await?.metadata)
     }
 
     /// Also returns the epochs of a file's size.
-    pub(crate) async fn read_metadata(&self, node: Node) -> Result<(Metadata, Option<FileSize>)> {
+    pub(crate) async fn read_metadata(&self, node: Node) -> Result<(ObservedNode, Option<FileSize>)> {
         let keys = [node.build_record_key(), node.build_time_key()];
         let change_keys =
             if node.kind == NodeKind::Directory { node.build_shard_keys(CHANGE_AKEY) } else { Vec::new() };
@@ -82,12 +95,11 @@ impl FileSystem {
             NodeKind::File => Some(self.find_size(node, record.clone(), Epoch::ZERO).await?),
             NodeKind::Directory | NodeKind::SymbolicLink => None,
         };
-        let size = file_size.map_or(record.value.link_target.len() as u64, |size| size.byte_count);
         let modification_time = find_modification_time(&values[1..])?;
         let change_epoch = values.iter().flatten().map(|stored| stored.epoch).max().unwrap_or_default();
         let change_time = UNIX_EPOCH + change_epoch.to_unix_time();
-        let Record { mode, user_id, group_id, link_target, .. } = record.value;
-        Ok((Metadata { node, size, mode, user_id, group_id, modification_time, change_time, link_target }, file_size))
+        let size = file_size.map_or(0, |size| size.byte_count);
+        Ok((record.describe_node(node, size, modification_time, change_time), file_size))
     }
 
     /// Changes attributes atomically.

@@ -10,11 +10,12 @@ use crate::format::{Key, ModificationTime, StoredTime, decode_value, encode_valu
 use crate::transaction::Transaction;
 
 impl Transaction<'_> {
-    /// Puts the time key of a node, or the change key of a shard.
-    pub(crate) fn put_time(&mut self, key: &Key, explicit_time: ModificationTime) -> Result<()> {
+    /// Puts the time key of a node, or the change key of a shard, and returns the modification time.
+    pub(crate) fn put_time(&mut self, key: &Key, explicit_time: ModificationTime) -> Result<SystemTime> {
         let session = self.file_system.get_container().get_pool().get_session();
         let put_time = session.get_clock().max(Epoch(session.get_seen_epoch().0.saturating_add(1)));
-        self.put_value(key, &StoredTime::Timestamped { put_time, explicit_time })
+        self.put_value(key, &StoredTime::Timestamped { put_time, explicit_time })?;
+        Ok(explicit_time.unwrap_or(UNIX_EPOCH + put_time.to_unix_time()))
     }
 }
 

@@ -77,9 +77,10 @@ impl BackingFiles {
 
         let mut config = Config::default();
         config.n_threads = Some(THREAD_COUNT / 4);
+        let blocking_calls = state.blocking_calls.clone();
         let adapter = AsyncAdapter::with_runtime(BackingOperations(state), Handle::current());
         let session = Session::from_fd(adapter, device, SessionACL::All, config)?;
-        let notifier = KernelNotifier::new(&session)?;
+        let notifier = KernelNotifier::new(&session, blocking_calls)?;
         std::thread::Builder::new().spawn(move || session.run())?;
         Ok(Arc::new(Self { root, notifier, inodes: Mutex::default(), unused: Mutex::default() }))
     }
@@ -112,7 +113,7 @@ impl BackingFiles {
         };
         let (files, name) = (self.clone(), (FIRST_INODE_NUMBER + index as u64).to_string());
         let open = move || rustix::fs::openat(&files.root, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-        let descriptor = tokio::task::spawn_blocking(open).await??;
+        let descriptor = self.notifier.blocking_calls.run_call(open).await.ok_or(io::ErrorKind::Other)??;
         Ok((index, context.open_backing(descriptor)?.into()))
     }
 }

@@ -11,7 +11,9 @@ use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, INodeNo, OpenAccMode, OpenFlags};
 use tokio::time::{sleep, timeout};
 
+use crate::blocking_calls::BlockingCalls;
 use crate::state::print_error;
+use crate::write_calls::read_memory;
 
 /// A caller that was preempted after sending its request shows no system call until it blocks.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -20,6 +22,26 @@ const MAPPINGS_TIMEOUT: Duration = Duration::from_secs(1);
 /// These fill the page cache without a mapping.
 const PAGE_READING_CALLS: [libc::c_long; 5] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range, libc::SYS_readahead, libc::SYS_fadvise64];
+
+/// These fault a mapping's pages in without accessing them.
+const POPULATING_CALLS: [libc::c_long; 7] = [
+    libc::SYS_mmap,
+    libc::SYS_mremap,
+    libc::SYS_mprotect,
+    libc::SYS_mlock,
+    libc::SYS_mlock2,
+    libc::SYS_mlockall,
+    libc::SYS_madvise,
+];
+
+/// The rename that has caused a lookup.
+#[derive(PartialEq, Eq)]
+pub(crate) enum RenameCall {
+    /// This process may not trace the caller.
+    Possible,
+    /// The directory descriptor and the path of the source, and of the target.
+    Identified([(usize, Vec<u8>); 2]),
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct SystemCall {
@@ -87,6 +109,30 @@ pub(crate) async fn find_write_call(context: &RequestContext, target: INodeNo) -
     Some(WriteCall { thread_id: context.pid() as libc::pid_t, flags, source, has_other_target, system_call, position })
 }
 
+/// Returns `None` if the caller is known to be in another system call.
+pub(crate) async fn find_rename_call(context: &RequestContext, blocking_calls: &BlockingCalls) -> Option<RenameCall> {
+    let Some(SystemCall { number, arguments, .. }) = read_system_call(context).await else {
+        return Some(RenameCall::Possible);
+    };
+    let paths = match number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => [(0, arguments[0]), (0, arguments[1])],
+        libc::SYS_renameat | libc::SYS_renameat2 => [(arguments[0], arguments[1]), (arguments[2], arguments[3])],
+        _ => return None,
+    };
+    let thread_id = context.pid() as libc::pid_t;
+    let read_paths = move || paths.map(|(descriptor, address)| (descriptor, read_path(thread_id, address)));
+    blocking_calls.run_call(read_paths).await.map(RenameCall::Identified)
+}
+
+/// Returns the readable part of the string at `address` in the caller's memory.
+fn read_path(thread_id: libc::pid_t, address: usize) -> Vec<u8> {
+    let mut bytes = [0; libc::PATH_MAX as usize];
+    // The memory after the string may be unreadable.
+    read_memory(thread_id, &[[address, bytes.len()]], &mut bytes);
+    bytes.into_iter().take_while(|&byte| byte != 0).collect()
+}
+
 /// Returns whether the caller is known to be in `ftruncate`.
 pub(crate) async fn is_truncation_call(context: &RequestContext) -> bool {
     read_system_call(context).await.is_some_and(|call| call.number == libc::SYS_ftruncate)
@@ -115,6 +161,13 @@ pub(crate) async fn check_page_read(context: &RequestContext, number: INodeNo, o
         return Err(Errno::EINVAL);
     }
     if is_writable && permissions.iter().any(|permissions| permissions.contains('w') && permissions.contains('s')) {
+        if call.is_some_and(|call| POPULATING_CALLS.contains(&call.number)) {
+            // The kernel would repeat a refused read without a limit. The signal arrives before the caller can store a byte.
+            // SAFETY: this passes no pointer. The thread is blocked in this request, so its id is not reused.
+            unsafe { libc::syscall(libc::SYS_tkill, context.pid(), libc::SIGBUS) };
+            reject_writable_mapping(number);
+            return Ok(());
+        }
         return Err(reject_writable_mapping(number));
     }
     Ok(())
@@ -190,6 +243,8 @@ fn convert_i386_number(number: libc::c_long) -> libc::c_long {
     match number {
         4 => libc::SYS_write,
         19 | 140 => libc::SYS_lseek,
+        38 => libc::SYS_rename,
+        302 | 353 => libc::SYS_renameat,
         93 | 194 => libc::SYS_ftruncate,
         118 | 148 => libc::SYS_fsync,
         146 => libc::SYS_writev,

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochstore_files::{FILE_BYTES_MAX, File, FileSystem, Node};
+use epochstore_files::{FILE_BYTES_MAX, File, FileSystem, Node, ObservedNode};
 use fuser::asynchronous::Result;
 use fuser::{Errno, FileAttr, FileHandle, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 
 use crate::caller::reject_writable_mapping;
 use crate::kernel_size::KernelSize;
@@ -25,8 +26,17 @@ use crate::write_calls::PartialCall;
 /// A read of pages that arrives within this time of a failed one is taken for its repetition, and fails too.
 const REPETITION_INTERVAL: Duration = Duration::from_millis(200);
 
+/// A truncation that has waited this long for a notification may be the cause of that delay.
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(crate) struct Inode {
     pub(crate) node: Node,
+    /// The id under which lookups report a directory, if that is not its inode number.
+    pub(crate) replacement_id: Mutex<Option<INodeNo>>,
+    /// The result of the last creation or read of attributes.
+    pub(crate) observed_node: Mutex<Option<ObservedNode>>,
+    /// Shared during an open, and exclusive during a commit that destroys the file.
+    pub(crate) destruction_lock: Arc<tokio::sync::RwLock<()>>,
     /// The directory in which it was last found.
     pub(crate) parent: Mutex<Node>,
     pub(crate) name: Mutex<OsString>,
@@ -36,7 +46,7 @@ pub(crate) struct Inode {
     pub(crate) notifier: Option<KernelNotifier>,
     pub(crate) kernel_size: Mutex<KernelSize>,
     /// Held from a change of `kernel_size` to the end of its notifications, so that no reply overtakes those.
-    notification_lock: tokio::sync::Mutex<()>,
+    notification_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether replies have had different modes, owners or groups.
     has_changed_permissions: AtomicBool,
     /// Shared while a close or sync stores the modification time, and exclusive while a call sets one.
@@ -76,6 +86,9 @@ impl Inode {
     pub(crate) fn new(node: Node, notifier: Option<KernelNotifier>) -> Self {
         Self {
             node,
+            replacement_id: Mutex::default(),
+            observed_node: Mutex::default(),
+            destruction_lock: Arc::default(),
             parent: Node::ROOT.into(),
             attributes: Mutex::default(),
             name: Mutex::default(),
@@ -128,16 +141,8 @@ impl Inode {
         if !state.descriptors.is_empty() {
             return false;
         }
-        let OpenState { has_pages, page_cache, .. } = std::mem::take(&mut *state);
-        if let Some(notifier) = self.notifier.clone()
-            && has_pages
-            && page_cache.is_some_and(|page_cache| page_cache.backing_file.is_none())
-        {
-            self.kernel_size.lock().permit_all_sizes();
-            // A new inode has a certain size, so it can be mapped even if the file has been shortened.
-            let (parent, name) = (INodeNo(self.parent.lock().get_inode_number()), self.name.lock().clone());
-            tokio::spawn(async move { notifier.invalidate_name(parent, name).await });
-        }
+        *state = OpenState::default();
+        self.kernel_size.lock().permit_all_sizes();
         true
     }
 
@@ -185,14 +190,35 @@ impl Inode {
         self.get_writer().inspect(File::invalidate_cache);
     }
 
-    /// Precedes every reply with attributes, and returns those to send.
+    fn has_own_pages(&self) -> bool {
+        self.get_used_page_cache().is_some_and(|page_cache| page_cache.backing_file.is_none())
+    }
+
+    /// Runs a part of a truncation that waits for notifications. The kernel writes none of the inode's pages back until
+    /// the reply, so the invalidation of a changed page cannot end before it.
+    pub(crate) async fn limit_truncation_wait<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut operation = std::pin::pin!(operation);
+        loop {
+            match tokio::time::timeout(NOTIFICATION_TIMEOUT, &mut operation).await {
+                Ok(result) => return result,
+                Err(_) if self.has_own_pages() => return Err(self.reject_size_change(Errno::ETXTBSY)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    pub(crate) async fn lock_notifications(&self) -> OwnedMutexGuard<()> {
+        self.notification_lock.clone().lock_owned().await
+    }
+
+    /// Precedes every reply with attributes, and returns those to send. `_guard` is from [`Self::lock_notifications`].
     pub(crate) async fn announce_attributes(
         &self,
+        _guard: OwnedMutexGuard<()>,
         read_time: Instant,
         attributes: FileAttr,
         is_truncation: bool,
     ) -> Result<FileAttr> {
-        let _guard = self.notification_lock.lock().await;
         let previous = *self.attributes.lock();
         // Of two concurrent reads, the earlier may end last.
         let (read_time, attributes) = previous.filter(|later| later.0 > read_time).unwrap_or((read_time, attributes));
@@ -205,7 +231,8 @@ impl Inode {
         }
         let is_changed =
             previous_size != attributes.size || previous.is_none_or(|(_, previous)| previous != attributes);
-        if is_changed && !self.is_immutable() {
+        // The kernel drops the inode's own pages after a truncation.
+        if is_changed && !self.is_immutable() && !(is_truncation && self.has_own_pages()) {
             self.invalidate_caches().await;
         }
         let get_permissions = |attributes: FileAttr| (attributes.perm, attributes.uid, attributes.gid);

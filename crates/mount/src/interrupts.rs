@@ -100,7 +100,8 @@ impl DetachedChanges {
             biased;
             result = &mut task => result.unwrap_or(Err(Errno::EIO)),
             result = interruption => {
-                self.0.lock().push(task.map(drop).boxed().shared());
+                // The result may hold a lock, so a task drops it at once.
+                self.0.lock().push(tokio::spawn(task.map(drop)).map(drop).boxed().shared());
                 result
             }
         }

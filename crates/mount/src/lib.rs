@@ -1,10 +1,12 @@
 //! Serves an [`epochstore_files::FileSystem`] through FUSE. `docs/files.md` is the manual.
 
 mod backing_files;
+mod blocking_calls;
 mod caller;
 mod inode;
 mod interrupts;
 mod kernel_size;
+mod lookups;
 mod maintenance;
 mod notifications;
 mod operations;
@@ -73,7 +75,7 @@ pub async fn serve_mount(
     let (adapter, directory) = (AsyncAdapter::with_runtime(operations, Handle::current()), directory.to_owned());
     let mut session = tokio::task::spawn_blocking(move || Session::new(adapter, directory, &config)).await??;
     if snapshot.is_none() {
-        let notifier = KernelNotifier::new(&session)?;
+        let notifier = KernelNotifier::new(&session, state.blocking_calls.clone())?;
         state.notifier.get_or_init(|| notifier);
     }
     let mut unmounter = session.unmount_callable();
@@ -85,7 +87,7 @@ pub async fn serve_mount(
         () = termination => unmounter.unmount(),
         never = state.run_maintenance() => match never {},
     };
-    state.close_files().await;
+    tokio::join!(state.blocking_calls.stop_calls(), state.close_files());
     state.backing_files.lock().take();
     result
 }

@@ -35,6 +35,7 @@ impl MountState {
             never = self.repeat_for_open_files(EXPIRY_INTERVAL, expire_pages) => never,
             never = self.repeat_for_open_files(SIZE_REFRESH_INTERVAL, refresh_size), if !self.is_snapshot() => never,
             never = self.renew_unlinked_files() => never,
+            never = self.expire_lookup_history() => never,
             never = self.collect_abandoned_files(), if self.file_system.is_writable() => never,
         }
     }
@@ -65,6 +66,13 @@ impl MountState {
         }
     }
 
+    async fn expire_lookup_history(&self) -> Infallible {
+        loop {
+            sleep(COLLECTION_INTERVAL).await;
+            self.lookup_history.remove_expired_entries();
+        }
+    }
+
     async fn collect_abandoned_files(&self) -> Infallible {
         loop {
             let result =
@@ -76,7 +84,8 @@ impl MountState {
 
     /// Destroys `node` and returns `true` if it is unlinked and closed. After a failure it is collected as abandoned.
     pub(crate) async fn destroy_if_unused(&self, node: Node) -> bool {
-        let is_unused = !self.open_files.lock().contains_key(&node) && self.unlinked_files.lock().remove(&node);
+        let guards = if self.unlinked_files.lock().contains(&node) { self.exclude_opens(node) } else { None };
+        let is_unused = guards.is_some() && self.unlinked_files.lock().remove(&node);
         if is_unused {
             let _ = self.file_system.destroy_unlinked(node).await.map_err(report_error);
         }

@@ -1,11 +1,12 @@
 //! Messages to the kernel that answer no request.
 
-use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 
 use fuser::{Filesystem, INodeNo, Notifier, Session};
+
+use crate::blocking_calls::BlockingCalls;
 
 const FUSE_NOTIFY_STORE: i32 = 4;
 
@@ -25,11 +26,12 @@ struct StoreHeader {
 pub(crate) struct KernelNotifier {
     notifier: Notifier,
     device: Arc<OwnedFd>,
+    pub(crate) blocking_calls: BlockingCalls,
 }
 
 impl KernelNotifier {
-    pub(crate) fn new(session: &Session<impl Filesystem>) -> io::Result<Self> {
-        Ok(Self { notifier: session.notifier(), device: session.as_fd().try_clone_to_owned()?.into() })
+    pub(crate) fn new(session: &Session<impl Filesystem>, blocking_calls: BlockingCalls) -> io::Result<Self> {
+        Ok(Self { notifier: session.notifier(), device: session.as_fd().try_clone_to_owned()?.into(), blocking_calls })
     }
 
     /// Raises the kernel's size of a file to at least `size`, and makes it ignore the replies that are in flight.
@@ -64,14 +66,9 @@ impl KernelNotifier {
         self.send_notifications(move |notifier| drop(notifier.inval_inode(number, -1, 0))).await;
     }
 
-    /// Drops a name from the kernel's cache, and with it an unused inode.
-    pub(crate) async fn invalidate_name(&self, parent: INodeNo, name: OsString) {
-        self.send_notifications(move |notifier| drop(notifier.inval_entry(parent, &name))).await;
-    }
-
-    /// A notification blocks its thread while a request holds the lock of one of its pages, or of its directory.
+    /// A notification blocks its thread while a request holds the lock of one of its pages.
     pub(crate) async fn send_notifications(&self, send: impl FnOnce(Notifier) + Send + 'static) {
         let notifier = self.notifier.clone();
-        let _ = tokio::task::spawn_blocking(move || send(notifier)).await;
+        self.blocking_calls.run_call(move || send(notifier)).await;
     }
 }

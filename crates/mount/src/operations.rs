@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use epochstore_files::{AttributeChanges, Creator, DirectoryEntry, NAME_BYTES_MAX, NewNode, Node};
+use epochstore_files::{AttributeChanges, Creator, DirectoryEntry, File, FileError, NAME_BYTES_MAX, NewNode, Node};
 use epochstore_stripe::Buffer;
 use fuser::asynchronous::{
     AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, ReadResponse,
@@ -25,17 +25,17 @@ use fuser::{
     WriteFlags,
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use crate::caller::{find_write_call, is_truncation_call};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_query, wait_for_interruption};
+use crate::lookups::LOOKUP_ATTEMPT_COUNT_MAX;
 use crate::permissions::clear_set_id_bits;
 use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, print_error, report_error};
 use crate::transfers::{ReadTarget, WriteTarget};
 
 const NAME_LIFETIME: Duration = Duration::ZERO;
-/// Upper bound of the times that a lookup follows a name which other hosts keep replacing.
-const LOOKUP_ATTEMPT_COUNT_MAX: usize = 32;
 /// No signal interrupts a close, so it waits only this long for the modification time to be stored.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// One `copy_file_range` is one commit of up to this length.
@@ -47,19 +47,6 @@ pub(crate) struct Operations {
 }
 
 impl Operations {
-    async fn look_up_name(&self, parent: Node, name: &OsStr) -> Result<EntryResponse> {
-        for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
-            let node = self.state.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error)?;
-            let reference = self.state.add_reference(parent, node)?;
-            name.clone_into(&mut reference.inode.name.lock());
-            match self.state.get_cached_attributes(&reference.inode).await {
-                Err(errno) if errno == Errno::ESTALE => {}
-                result => return Ok(build_entry(result?, reference)),
-            }
-        }
-        Err(Errno::ESTALE)
-    }
-
     /// Also opens the new node if there are `flags`.
     async fn create_node(
         &self,
@@ -71,17 +58,24 @@ impl Operations {
     ) -> Result<(EntryResponse, Option<OpenResponse>)> {
         let (parent, name_bytes) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
         let create = |state: Arc<MountState>| async move {
-            let result = state.file_system.create_entry(parent, &name_bytes, new_node, creator).await;
+            let result = state.file_system.create_observed_node(parent, &name_bytes, new_node, creator).await;
             state.invalidate_attributes(parent);
             result.map_err(report_error)
         };
-        let node = self.state.run_change(context, Repetition::Unsafe, create).await?;
+        let read_time = Instant::now();
+        let observed = self.state.run_change(context, Repetition::Unsafe, create).await?;
+        // This reads nothing from the pool: `ESTALE` for a removed node would make the kernel create it again.
         let build_reply = async {
-            let reference = self.state.add_reference(parent, node)?;
-            name.clone_into(&mut reference.inode.name.lock());
-            let attributes = self.state.read_attributes(&reference.inode).await?;
+            let (reference, file_system) = (self.state.add_reference(observed.metadata.node)?, &self.state.file_system);
+            let inode = reference.inode.clone();
+            (*inode.parent.lock(), *inode.name.lock()) = (parent, name.into());
+            let attributes = self.state.record_observation(&inode, observed.clone());
+            let attributes = self.state.prepare_attributes(&inode, read_time, attributes).await?;
             let descriptor = match flags {
-                Some(flags) => Some(self.open_descriptor(context, &reference.inode, flags).await?),
+                Some(flags) => {
+                    let file = file_system.open_observed_node(&observed, true).map_err(report_error)?;
+                    Some(self.open_descriptor(context, &inode, file, flags).await?)
+                }
                 None => None,
             };
             Ok((build_entry(attributes, reference), descriptor))
@@ -92,14 +86,61 @@ impl Operations {
         }
     }
 
-    async fn open_descriptor(
+    /// Opens a file that a lookup has found. If it has been removed since, and `request_retry` returns `false`, the open
+    /// counts as earlier than the removal.
+    async fn open_inode(
         &self,
         context: &RequestContext,
         inode: &Arc<Inode>,
         flags: OpenFlags,
+        request_retry: impl Fn() -> bool,
     ) -> Result<OpenResponse> {
-        let file_system = &self.state.file_system;
-        let file = file_system.open_node(inode.node, file_system.is_writable()).await.map_err(report_error)?;
+        let (_guard, file_system) = (inode.destruction_lock.read().await, &self.state.file_system);
+        let result = file_system.open_node(inode.node, file_system.is_writable()).await;
+        let result = match (result, &*inode.observed_node.lock()) {
+            (Err(FileError::Removed(_)), Some(observed)) if !request_retry() => {
+                file_system.open_observed_node(observed, file_system.is_writable())
+            }
+            (result, _) => result,
+        };
+        self.open_descriptor(context, inode, result.map_err(report_error)?, flags).await
+    }
+
+    /// Opens the file that another host has created first. The kernel takes it for new, so it neither checks nor truncates it.
+    async fn open_existing_file(
+        &self,
+        context: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        flags: OpenFlags,
+    ) -> Result<(EntryResponse, OpenResponse)> {
+        let (mut attributes, reference) =
+            run_query(context, self.state.look_up_name(context, self.state.get_node(parent)?, name)).await?;
+        let inode = reference.inode.clone();
+        if let Some(credentials) = self.state.read_credentials(context).await {
+            credentials.check_open(&attributes, flags)?;
+        }
+        if flags.0 & libc::O_TRUNC != 0 && attributes.size > 0 {
+            let node = inode.node;
+            let truncate = |state: Arc<MountState>| async move {
+                state.file_system.update_mode(node, clear_set_id_bits).await.map_err(report_error)?;
+                state.truncate_file(node, 0).await
+            };
+            self.state.run_change(context, Repetition::Safe, truncate).await?;
+            attributes = run_query(context, self.state.read_attributes(&inode)).await?;
+        }
+        let descriptor = run_query(context, self.open_inode(context, &inode, flags, || false)).await?;
+        Ok((build_entry(attributes, reference), descriptor))
+    }
+
+    async fn open_descriptor(
+        &self,
+        context: &RequestContext,
+        inode: &Arc<Inode>,
+        file: File,
+        flags: OpenFlags,
+    ) -> Result<OpenResponse> {
+        self.state.lookup_history.finish_open(context);
         let reply_flags = match flags.acc_mode() {
             _ if self.state.is_snapshot() => FopenFlags::FOPEN_NOFLUSH | FopenFlags::FOPEN_KEEP_CACHE,
             OpenAccMode::O_RDONLY => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH,
@@ -141,13 +182,22 @@ impl Operations {
         name: &OsStr,
         is_directory: bool,
     ) -> Result<()> {
-        let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
+        let parent = self.state.get_node(parent)?;
+        let (target, name) = (self.state.lookup_history.take_target(context, parent, name), name.as_bytes().to_vec());
         let file_system = self.state.restrict_file_system(context).await;
         let remove = |state: Arc<MountState>| async move {
-            let is_open = |node| state.open_files.lock().contains_key(&node);
+            let (removed, guards) = (Mutex::new(None), Mutex::new(None));
+            let is_open = |node| {
+                let mut guards = guards.lock();
+                (*removed.lock(), *guards) = (Some(node), None);
+                *guards = state.exclude_opens(node);
+                guards.is_none()
+            };
             let result = file_system.remove_entry(parent, &name, is_directory, is_open).await;
             state.invalidate_attributes(parent);
-            if let Some(node) = result.map_err(report_error)? {
+            let unlinked = result.map_err(report_error)?;
+            target.into_iter().chain(removed.into_inner()).for_each(|node| state.replace_directory_id(node));
+            if let Some(node) = unlinked {
                 state.unlinked_files.lock().insert(node);
                 // Its last descriptor may have been closed during the commit.
                 state.destroy_if_unused(node).await;
@@ -176,7 +226,9 @@ impl AsyncFilesystem for Operations {
     }
 
     async fn lookup(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        run_query(context, self.look_up_name(self.state.get_node(parent)?, name)).await
+        let (attributes, reference) =
+            run_query(context, self.state.look_up_name(context, self.state.get_node(parent)?, name)).await?;
+        Ok(build_entry(attributes, reference))
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -194,7 +246,11 @@ impl AsyncFilesystem for Operations {
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
         let inode = self.state.get_inode(number)?;
-        let attributes = run_query(context, self.state.read_attributes(&inode)).await?;
+        let attributes = match number == inode.get_number() {
+            true => run_query(context, self.state.read_attributes(&inode)).await?,
+            // This request follows every lookup of a replacement id.
+            false => run_query(context, self.state.get_cached_attributes(&inode)).await?,
+        };
         if handle.is_some() {
             // This is `lseek`, which holds the inode's lock, and uses the kernel's size instead of the reply.
             run_query(context, self.state.synchronize_size(context, &inode, || true)).await?;
@@ -214,7 +270,7 @@ impl AsyncFilesystem for Operations {
         if let Some(size) = size.filter(|&size| handle.is_some() && inode.kernel_size.lock().is_candidate(size))
             && !run_query(context, is_truncation_call(context).map(Ok)).await?
         {
-            return run_query(context, self.confirm_size(&inode, size)).await;
+            return run_query(context, inode.limit_truncation_wait(self.confirm_size(&inode, size))).await;
         }
         let permission_check = self.state.prepare_permission_check(context, &inode).await;
         // For a write, truncation or `chown`, the kernel sends its cached mode without the set-ID bits. Storing that
@@ -248,13 +304,17 @@ impl AsyncFilesystem for Operations {
             },
         };
         let change = |state: Arc<MountState>| async move {
+            // Waiting for this lock can fail a truncation, so it precedes the commit.
+            let early_guard = match size.is_some() && state.backing_files.lock().is_none() {
+                true => Some(inode.limit_truncation_wait(inode.lock_notifications().map(Ok)).await?),
+                false => None,
+            };
             if clears_set_id_bits {
                 state.file_system.update_mode(inode.node, clear_set_id_bits).await.map_err(report_error)?;
             }
             if let Some(size) = size {
                 inode.check_truncation(size)?;
-                let file = state.file_system.open_node(inode.node, true).await.map_err(report_error)?;
-                file.set_size(size).await.map_err(report_error)?;
+                state.truncate_file(inode.node, size).await?;
             }
             // Otherwise the close would replace the time, on account of earlier writes.
             if attributes.modification_time.is_some() {
@@ -264,10 +324,15 @@ impl AsyncFilesystem for Operations {
             if attributes != AttributeChanges::default() {
                 state.file_system.set_attributes(inode.node, attributes).await.map_err(report_error)?;
             }
-            Ok((Instant::now(), state.fetch_attributes(inode.node).await?, inode))
+            let (read_time, updated) = (Instant::now(), state.fetch_attributes(&inode).await?);
+            Ok((read_time, updated, inode, early_guard))
         };
-        let (read_time, updated, inode) = self.state.run_change(context, Repetition::Safe, change).await?;
-        let updated = inode.announce_attributes(read_time, updated, size.is_some()).await?;
+        let (read_time, updated, inode, early_guard) = self.state.run_change(context, Repetition::Safe, change).await?;
+        let guard = match early_guard {
+            Some(guard) => guard,
+            None => inode.lock_notifications().await,
+        };
+        let updated = inode.announce_attributes(guard, read_time, updated, size.is_some()).await?;
         Ok(AttrResponse::new(get_lifetime(&updated), updated))
     }
 
@@ -345,17 +410,31 @@ impl AsyncFilesystem for Operations {
             return Err(Errno::EINVAL);
         }
         let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
-        let (new_parent, new_name) = (self.state.get_node(new_parent)?, new_name.as_bytes().to_vec());
+        let new_parent = self.state.get_node(new_parent)?;
+        let kernel_target = self.state.lookup_history.take_target(context, new_parent, new_name);
+        let new_name = new_name.as_bytes().to_vec();
         let file_system = self.state.restrict_file_system(context).await;
         let rename = |state: Arc<MountState>| async move {
+            let destroyed = Mutex::new(None);
             // A process may be between its lookup and its open, so a replaced file stays until the kernel forgets it.
-            let is_referenced = |node: Node| state.get_inode(INodeNo(node.get_inode_number())).is_ok();
+            let is_referenced = |node: Node| {
+                *destroyed.lock() = Some(node);
+                state.get_inode(INodeNo(node.get_inode_number())).is_ok()
+            };
             let (source, target) = ((parent, &name[..]), (new_parent, &new_name[..]));
             let result = file_system.rename_entry(source, target, flags.is_empty(), is_referenced).await;
             state.invalidate_attributes(parent);
             state.invalidate_attributes(new_parent);
             let replaced = result.map_err(report_error)?;
             state.unlinked_files.lock().extend(replaced);
+            kernel_target.into_iter().chain(destroyed.into_inner()).for_each(|node| state.replace_directory_id(node));
+            // A later lookup must not take this move for another host's.
+            if parent != new_parent
+                && let Ok(node) = state.file_system.look_up_entry(new_parent, &new_name).await
+                && let Ok(inode) = state.get_inode(INodeNo(node.get_inode_number()))
+            {
+                (*inode.parent.lock(), *inode.name.lock()) = (new_parent, OsStr::from_bytes(&new_name).into());
+            }
             Ok(())
         };
         self.state.run_change(context, Repetition::Unsafe, rename).await
@@ -374,11 +453,21 @@ impl AsyncFilesystem for Operations {
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
         let (new_node, creator) = (NewNode::File { chunk_bytes: None }, build_creator(mode.bits(), owner));
-        match self.create_node(context, (parent, name), new_node, creator, Some(flags)).await {
-            // Another host was first. The kernel repeats the lookup, and opens that file with its permission checks.
-            Err(errno) if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => Err(Errno::ESTALE),
-            result => result.map(|(entry, descriptor)| (entry, descriptor.expect("flags were passed"))),
+        for attempt_index in 0..LOOKUP_ATTEMPT_COUNT_MAX {
+            match self.create_node(context, (parent, name), new_node.clone(), creator, Some(flags)).await {
+                Err(errno) if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
+                result => return result.map(|(entry, descriptor)| (entry, descriptor.expect("flags were passed"))),
+            }
+            // Another host was first. The kernel repeats the lookup once, and opens that file with its permission checks.
+            if attempt_index == 0 && self.state.lookup_history.request_open_retry(context) {
+                break;
+            }
+            match self.open_existing_file(context, parent, name, flags).await {
+                Err(errno) if errno == Errno::ENOENT || errno == Errno::ESTALE => {}
+                result => return result,
+            }
         }
+        Err(Errno::ESTALE)
     }
 
     async fn open(&self, context: &RequestContext, number: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
@@ -394,7 +483,7 @@ impl AsyncFilesystem for Operations {
             } else {
                 inode.store_size(|| false).await;
             }
-            self.open_descriptor(context, &inode, flags).await
+            self.open_inode(context, &inode, flags, || self.state.lookup_history.request_open_retry(context)).await
         };
         run_query(context, open).await
     }
@@ -574,6 +663,8 @@ fn build_creator(mode: u16, owner: Owner) -> Creator {
 }
 
 fn build_entry(attributes: FileAttr, reference: InodeReference<'_>) -> EntryResponse {
-    reference.transfer_to_kernel();
-    EntryResponse::new(get_lifetime(&attributes), NAME_LIFETIME, attributes, Generation(0))
+    let id = reference.transfer_to_kernel();
+    // `fuser` sends one value as the id and as the inode number, so `getattr` must restore the latter.
+    let lifetime = if id == attributes.ino { get_lifetime(&attributes) } else { Duration::ZERO };
+    EntryResponse::new(lifetime, NAME_LIFETIME, FileAttr { ino: id, ..attributes }, Generation(0))
 }

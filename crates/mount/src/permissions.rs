@@ -67,7 +67,7 @@ impl Credentials {
             OpenAccMode::O_WRONLY => WRITE_BIT,
             _ => READ_BIT | WRITE_BIT,
         };
-        self.check_access(attributes, required_bits)
+        self.check_access(attributes, required_bits | if flags.0 & libc::O_TRUNC != 0 { WRITE_BIT } else { 0 })
     }
 
     pub(crate) fn check_changes(&self, attributes: &FileAttr, changes: &SetAttr, has_descriptor: bool) -> Result<()> {
@@ -86,7 +86,7 @@ impl Credentials {
 
 impl MountState {
     /// Returns `None` for root, and if this mount enforces no permission bits.
-    async fn read_credentials(&self, context: &RequestContext) -> Option<Credentials> {
+    pub(crate) async fn read_credentials(&self, context: &RequestContext) -> Option<Credentials> {
         let user_id = context.uid().filter(|&user_id| self.enforces_permissions && user_id != 0)?;
         let status = read_process_file(context, "status").await.unwrap_or_default();
         let find_field = |name: &str| status.lines().find_map(|line| line.strip_prefix(name));

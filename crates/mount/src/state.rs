@@ -7,16 +7,19 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochstore_client::{Error, WriteBudget};
-use epochstore_files::{DirectoryEntry, File, FileError, FileSystem, Node, NodeKind};
+use epochstore_files::{DirectoryEntry, File, FileError, FileSystem, Node, NodeKind, ObservedNode};
 use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, OpenFlags};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
+use tokio::sync::OwnedRwLockWriteGuard;
 
 use crate::backing_files::BackingFiles;
+use crate::blocking_calls::BlockingCalls;
 use crate::inode::Inode;
 use crate::interrupts::{DetachedChanges, Repetition, wait_for_interruption};
+use crate::lookups::LookupHistory;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
 
@@ -30,6 +33,8 @@ const CALL_BUDGET_BYTES: usize = 256 << 20;
 const DIRECTORY_ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// `statfs` asks every server, so its result is reused for this long.
 const SPACE_LIFETIME: Duration = Duration::from_secs(10);
+/// Inode numbers have 63 bits.
+const REPLACEMENT_ID_MIN: u64 = 1 << 63;
 
 pub(crate) struct MountState {
     pub(crate) file_system: FileSystem,
@@ -46,8 +51,10 @@ pub(crate) struct MountState {
     pub(crate) listings: Mutex<HashMap<FileHandle, Arc<[DirectoryEntry]>>>,
     pub(crate) detached_changes: DetachedChanges,
     pub(crate) call_budget: Arc<WriteBudget>,
+    pub(crate) blocking_calls: BlockingCalls,
+    pub(crate) lookup_history: LookupHistory,
     next_handle: AtomicU64,
-    /// Each inode with the count of its references.
+    /// Each inode with the count of its references. Those to a replacement id also count for the inode number.
     inodes: Mutex<HashMap<INodeNo, (Arc<Inode>, u64)>>,
     space: tokio::sync::Mutex<Option<(Instant, Result<Space>)>>,
 }
@@ -67,8 +74,12 @@ pub(crate) struct Space {
 }
 
 impl InodeReference<'_> {
-    pub(crate) fn transfer_to_kernel(mut self) {
+    /// Returns the id under which the kernel gets the reference.
+    pub(crate) fn transfer_to_kernel(mut self) -> INodeNo {
         self.is_transferred = true;
+        let Some(id) = *self.inode.replacement_id.lock() else { return self.inode.get_number() };
+        self.state.inodes.lock().entry(id).or_insert_with(|| (self.inode.clone(), 0)).1 += 1;
+        id
     }
 }
 
@@ -93,6 +104,8 @@ impl MountState {
             listings: Mutex::default(),
             detached_changes: DetachedChanges::default(),
             call_budget: WriteBudget::new(CALL_BUDGET_BYTES),
+            blocking_calls: BlockingCalls::default(),
+            lookup_history: LookupHistory::default(),
             next_handle: AtomicU64::new(0),
             inodes: Mutex::new([(INodeNo::ROOT, (Arc::new(Inode::new(Node::ROOT, None)), 1))].into()),
             space: Default::default(),
@@ -115,7 +128,7 @@ impl MountState {
         Ok(self.get_inode(number)?.node)
     }
 
-    pub(crate) fn add_reference(&self, parent: Node, node: Node) -> Result<InodeReference<'_>> {
+    pub(crate) fn add_reference(&self, node: Node) -> Result<InodeReference<'_>> {
         let number = INodeNo(node.get_inode_number());
         let mut inodes = self.inodes.lock();
         let (inode, reference_count) = inodes.entry(number).or_insert_with(|| {
@@ -126,7 +139,6 @@ impl MountState {
             // Two random 63-bit inode numbers are equal.
             return Err(Errno::EOVERFLOW);
         }
-        *inode.parent.lock() = parent;
         *reference_count += 1;
         Ok(InodeReference { state: self, inode: inode.clone(), is_transferred: false })
     }
@@ -134,9 +146,30 @@ impl MountState {
     /// Returns the node if these were its last references.
     pub(crate) fn remove_references(&self, number: INodeNo, count: u64) -> Option<Node> {
         let mut inodes = self.inodes.lock();
-        let (_, reference_count) = inodes.get_mut(&number)?;
-        *reference_count = reference_count.saturating_sub(count);
-        if *reference_count > 0 { None } else { inodes.remove(&number).map(|(inode, _)| inode.node) }
+        let inode = inodes.get(&number)?.0.clone();
+        for id in [Some(number), Some(inode.get_number()).filter(|&id| id != number)].into_iter().flatten() {
+            let (_, reference_count) = inodes.get_mut(&id)?;
+            *reference_count = reference_count.saturating_sub(count);
+            if *reference_count == 0 {
+                inodes.remove(&id);
+            }
+        }
+        (!inodes.contains_key(&inode.get_number())).then_some(inode.node)
+    }
+
+    /// If `node` is a directory, makes its next lookup create a new inode in the kernel. The kernel treats a directory as
+    /// empty for good once it has seen its removal, although a rollback may restore it, or another host have moved it first.
+    pub(crate) fn replace_directory_id(&self, node: Node) {
+        if let (NodeKind::Directory, Ok(inode)) = (node.get_kind(), self.get_inode(INodeNo(node.get_inode_number()))) {
+            *inode.replacement_id.lock() = Some(INodeNo(REPLACEMENT_ID_MIN + self.allocate_handle().0));
+        }
+    }
+
+    /// Returns guards that delay opens of `node`, or `None` if it is open or being opened.
+    pub(crate) fn exclude_opens(&self, node: Node) -> Option<(OwnedRwLockWriteGuard<()>, InodeReference<'_>)> {
+        let reference = self.add_reference(node).ok()?;
+        let guard = reference.inode.destruction_lock.clone().try_write_owned().ok()?;
+        (!self.open_files.lock().contains_key(&node)).then_some((guard, reference))
     }
 
     /// Runs a call that changes the pool, until it ends or a signal interrupts it.
@@ -175,8 +208,8 @@ impl MountState {
         page_cache: Option<Arc<PageCache>>,
     ) -> Result<(FileHandle, Option<Arc<PageCache>>)> {
         // The task of the kernel's last `forget` can overtake that of `release`.
-        let (handle, parent) = (self.allocate_handle(), *inode.parent.lock());
-        self.add_reference(parent, inode.node)?.transfer_to_kernel();
+        let handle = self.allocate_handle();
+        self.add_reference(inode.node)?.transfer_to_kernel();
         let mut open_files = self.open_files.lock();
         open_files.insert(inode.node, inode.clone());
         Ok((handle, inode.add_descriptor(handle, (reader, flags), page_cache)))
@@ -189,8 +222,10 @@ impl MountState {
                 open_files.remove(&inode.node);
             }
         }
-        self.remove_references(inode.get_number(), 1);
-        self.destroy_if_unused(inode.node).await;
+        // Until the kernel forgets the inode, a process may be between its lookup and its open.
+        if let Some(node) = self.remove_references(inode.get_number(), 1) {
+            self.destroy_if_unused(node).await;
+        }
     }
 
     pub(crate) fn invalidate_attributes(&self, directory: Node) {
@@ -209,10 +244,25 @@ impl MountState {
 
     /// Returns the current attributes for a reply.
     pub(crate) async fn read_attributes(&self, inode: &Inode) -> Result<FileAttr> {
+        let read_time = Instant::now();
+        self.prepare_attributes(inode, read_time, self.fetch_attributes(inode).await?).await
+    }
+
+    /// Returns the attributes for a reply, given those whose read began at `read_time`.
+    pub(crate) async fn prepare_attributes(
+        &self,
+        inode: &Inode,
+        read_time: Instant,
+        attributes: FileAttr,
+    ) -> Result<FileAttr> {
         let attributes =
-            inode.announce_attributes(Instant::now(), self.fetch_attributes(inode.node).await?, false).await?;
+            inode.announce_attributes(inode.lock_notifications().await, read_time, attributes, false).await?;
         let blksize = if inode.is_write_only() { WRITE_ONLY_TRANSFER_BYTES } else { attributes.blksize };
         Ok(FileAttr { blksize, ..attributes })
+    }
+
+    pub(crate) async fn truncate_file(&self, node: Node, size: u64) -> Result<()> {
+        self.file_system.open_node(node, true).await.map_err(report_error)?.set_size(size).await.map_err(report_error)
     }
 
     /// Updates the kernel's size, at which `copy_file_range` ends without asking for a current one.
@@ -222,9 +272,15 @@ impl MountState {
         Ok(())
     }
 
-    pub(crate) async fn fetch_attributes(&self, node: Node) -> Result<FileAttr> {
-        let metadata = self.file_system.get_metadata(node).await.map_err(report_error)?;
-        Ok(FileAttr {
+    pub(crate) async fn fetch_attributes(&self, inode: &Inode) -> Result<FileAttr> {
+        Ok(self.record_observation(inode, self.file_system.observe_node(inode.node).await.map_err(report_error)?))
+    }
+
+    /// Keeps `observed` for an open, and returns its attributes.
+    pub(crate) fn record_observation(&self, inode: &Inode, observed: ObservedNode) -> FileAttr {
+        let (node, metadata) = (inode.node, observed.metadata.clone());
+        *inode.observed_node.lock() = Some(observed);
+        FileAttr {
             ino: INodeNo(node.get_inode_number()),
             size: metadata.size,
             blocks: metadata.size.div_ceil(512),
@@ -241,7 +297,7 @@ impl MountState {
             rdev: 0,
             blksize: TRANSFER_BYTES,
             flags: 0,
-        })
+        }
     }
 
     /// Returns zeros if the credential may not ask for the pool's status. Concurrent calls share one result, even a

@@ -95,9 +95,7 @@ impl MountState {
         let call = call.as_ref().filter(|call| previous.is_some() || !call.has_other_target);
         let (partial_call, data) = match previous {
             Some(_) => (previous, request.clone()),
-            None => {
-                run_query(context, PartialCall::begin_call(call, &self.call_budget, offset, &request).map(Ok)).await?
-            }
+            None => run_query(context, PartialCall::begin_call(call, self, offset, &request).map(Ok)).await?,
         };
         if !previous.is_some_and(|previous| previous.is_committed) {
             let target = inode.find_write_target(call, open_flags, offset)?;

@@ -5,13 +5,13 @@
 //! the mount copies the rest from the blocked caller, and only acknowledges the call's later requests.
 
 use std::io::IoSliceMut;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Reservation, WriteBudget};
+use epochstore_client::Reservation;
 use epochstore_stripe::Buffer;
 
 use crate::caller::{WriteCall, WriteSource};
+use crate::state::MountState;
 
 /// The kernel shortens a longer call to just below this length.
 const CALL_BYTES_LIMIT: usize = 1 << 31;
@@ -44,16 +44,16 @@ impl PartialCall {
     /// Describes a new call with its first `request`, and returns the bytes to commit for that.
     pub(crate) async fn begin_call(
         call: Option<&WriteCall>,
-        budget: &Arc<WriteBudget>,
+        state: &MountState,
         offset: u64,
         request: &Bytes,
     ) -> (Option<Self>, Bytes) {
         let Some(&call) = call.filter(|call| !call.has_other_target) else { return (None, request.clone()) };
-        let Some(ranges) = call.list_ranges().await else { return (None, request.clone()) };
+        let Some(ranges) = call.list_ranges(state).await else { return (None, request.clone()) };
         let total_bytes = ranges.iter().fold(0_usize, |total, [_, length]| total.saturating_add(*length));
         let partial_call = Self { call, next_offset: offset, remaining_bytes: total_bytes, is_committed: false };
         if total_bytes > request.len()
-            && let Some(bytes) = call.copy_data(budget, offset, ranges, total_bytes).await
+            && let Some(bytes) = call.copy_data(state, offset, ranges, total_bytes).await
             // They differ if the call goes to a file system above this one that transforms its bytes.
             && bytes.starts_with(request)
         {
@@ -85,7 +85,7 @@ impl WriteCall {
     /// Copies as many of the `total_bytes` in `ranges` as the kernel is going to write at `offset`.
     async fn copy_data(
         &self,
-        budget: &Arc<WriteBudget>,
+        state: &MountState,
         offset: u64,
         ranges: Vec<MemoryRange>,
         total_bytes: usize,
@@ -93,16 +93,16 @@ impl WriteCall {
         let size_limit = self.get_file_size_limit()?;
         let permitted_bytes = usize::try_from(size_limit.saturating_sub(offset)).unwrap_or(usize::MAX);
         let byte_count = total_bytes.min(CALL_BYTES_LIMIT - rustix::param::page_size()).min(permitted_bytes);
-        let (reservation, thread_id) = (budget.reserve_bytes(byte_count).await, self.thread_id);
+        let (reservation, thread_id) = (state.call_budget.reserve_bytes(byte_count).await, self.thread_id);
         let copy_data = move || {
             let mut copy = CallCopy { buffer: Buffer::allocate(byte_count), _reservation: reservation };
             let is_complete = read_memory(thread_id, &ranges, &mut copy.buffer.as_mut()[..byte_count]);
             is_complete.then(|| Bytes::from_owner(copy).slice(..byte_count))
         };
-        tokio::task::spawn_blocking(copy_data).await.ok()?
+        state.blocking_calls.run_call(copy_data).await?
     }
 
-    async fn list_ranges(&self) -> Option<Vec<MemoryRange>> {
+    async fn list_ranges(&self, state: &MountState) -> Option<Vec<MemoryRange>> {
         let (thread_id, address, count, word_bytes) = match self.source {
             WriteSource::Buffer { address, length } => return Some(vec![[address, length]]),
             WriteSource::Vectors { address, count, word_bytes } => {
@@ -114,7 +114,7 @@ impl WriteCall {
             let mut bytes = vec![0; count * 2 * word_bytes];
             read_memory(thread_id, &[[address, bytes.len()]], &mut bytes).then_some(bytes)
         };
-        let bytes = tokio::task::spawn_blocking(read_vectors).await.ok()??;
+        let bytes = state.blocking_calls.run_call(read_vectors).await??;
         let words = match word_bytes {
             4 => Vec::from_iter(bytes.as_chunks().0.iter().map(|&word| u32::from_ne_bytes(word) as usize)),
             _ => Vec::from_iter(bytes.as_chunks().0.iter().copied().map(usize::from_ne_bytes)),
@@ -132,7 +132,7 @@ impl WriteCall {
 }
 
 /// Returns whether `target` could be filled from `ranges`. This blocks while their pages are read.
-fn read_memory(thread_id: libc::pid_t, ranges: &[MemoryRange], target: &mut [u8]) -> bool {
+pub(crate) fn read_memory(thread_id: libc::pid_t, ranges: &[MemoryRange], target: &mut [u8]) -> bool {
     let mut target = IoSliceMut::new(target);
     // SAFETY: both lists have the layout of `iovec`, only `target` is written, and the kernel checks the other addresses.
     let byte_count = unsafe {

@@ -1,0 +1,26 @@
+//! A node as a creation or a lookup has seen it. A mount must complete such a call even if the node is removed meanwhile.
+
+use crate::metadata::StoredRecord;
+use crate::{File, FileSystem, Metadata, Node, Result};
+
+/// The state of a node at one epoch.
+#[derive(Clone)]
+pub struct ObservedNode {
+    /// Its properties at that epoch.
+    pub metadata: Metadata,
+    pub(crate) record: StoredRecord,
+}
+
+impl FileSystem {
+    /// Like [`Self::get_metadata`], but the result also serves [`Self::open_observed_node`].
+    pub async fn observe_node(&self, node: Node) -> Result<ObservedNode> {
+        Ok(self.read_metadata(node).await?.0)
+    }
+
+    /// Like [`Self::open_node`], without any request. If the file has been removed since, its transfers fail.
+    pub fn open_observed_node(&self, observed: &ObservedNode, is_writable: bool) -> Result<File> {
+        let node = observed.metadata.node;
+        self.check_open(node, &node.describe(), is_writable)?;
+        self.open_record(node, node.describe(), is_writable, false, &observed.record)
+    }
+}

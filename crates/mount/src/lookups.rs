@@ -1,0 +1,109 @@
+//! Looks up names. The kernel decides a rename or a removal from separate lookups, between which another host can move a
+//! node, so each thread's last lookup is kept.
+
+use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, Instant};
+
+use epochstore_files::{Node, NodeKind};
+use fuser::Errno;
+use fuser::FileAttr;
+use fuser::asynchronous::{RequestContext, Result};
+use parking_lot::Mutex;
+
+use crate::caller::{RenameCall, find_rename_call};
+use crate::state::{InodeReference, MountState, report_error};
+
+/// Upper bound of the times that a call follows a name which other hosts keep replacing.
+pub(crate) const LOOKUP_ATTEMPT_COUNT_MAX: usize = 32;
+/// Bounds the memory for threads that have exited.
+const HISTORY_LIFETIME: Duration = Duration::from_secs(3600);
+
+/// By thread id.
+#[derive(Default)]
+pub(crate) struct LookupHistory {
+    last_lookups: Mutex<HashMap<u32, Lookup>>,
+    /// When an open has returned `ESTALE`, unless its repetition has followed.
+    stale_open_times: Mutex<HashMap<u32, Instant>>,
+}
+
+struct Lookup {
+    time: Instant,
+    parent: Node,
+    name: OsString,
+    node: Node,
+    rename_call: Option<RenameCall>,
+}
+
+impl LookupHistory {
+    /// Returns whether `ESTALE` may make the kernel repeat this thread's open. It does so only once.
+    pub(crate) fn request_open_retry(&self, context: &RequestContext) -> bool {
+        let mut times = self.stale_open_times.lock();
+        times.remove(&context.pid()).is_none() && times.insert(context.pid(), Instant::now()).is_none()
+    }
+
+    pub(crate) fn finish_open(&self, context: &RequestContext) {
+        self.stale_open_times.lock().remove(&context.pid());
+    }
+
+    /// Returns the node that the kernel takes a removal or a replacement of `name` to destroy.
+    pub(crate) fn take_target(&self, context: &RequestContext, parent: Node, name: &OsStr) -> Option<Node> {
+        let lookup = self.last_lookups.lock().remove(&context.pid())?;
+        (lookup.parent == parent && lookup.name == name).then_some(lookup.node)
+    }
+
+    pub(crate) fn remove_expired_entries(&self) {
+        self.last_lookups.lock().retain(|_, lookup| lookup.time.elapsed() < HISTORY_LIFETIME);
+        self.stale_open_times.lock().retain(|_, time| time.elapsed() < HISTORY_LIFETIME);
+    }
+}
+
+impl MountState {
+    pub(crate) async fn look_up_name(
+        &self,
+        context: &RequestContext,
+        parent: Node,
+        name: &OsStr,
+    ) -> Result<(FileAttr, InodeReference<'_>)> {
+        let last_lookups = &self.lookup_history.last_lookups;
+        let mut previous = last_lookups.lock().remove(&context.pid());
+        let rename_call = if self.is_snapshot() { None } else { find_rename_call(context, &self.blocking_calls).await };
+        for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
+            let node = self.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error)?;
+            let is_moved_source = |source: &mut Lookup| {
+                source.node == node
+                    && (source.parent != parent || source.name != name)
+                    && rename_call.is_some()
+                    && source.rename_call == rename_call
+            };
+            if let Some(source) = previous.take_if(is_moved_source) {
+                // For a target that equals the source, the kernel would return success without a request. `ESTALE` makes it
+                // repeat the call, or for a cached name first this lookup. Another call may fail only once.
+                if rename_call != Some(RenameCall::Possible) {
+                    last_lookups.lock().insert(context.pid(), source);
+                }
+                return Err(Errno::ESTALE);
+            }
+            let reference = self.add_reference(node)?;
+            let inode = &reference.inode;
+            let has_new_parent = std::mem::replace(&mut *inode.parent.lock(), parent) != parent;
+            let has_had_name = !std::mem::replace(&mut *inode.name.lock(), name.into()).is_empty();
+            if has_new_parent && has_had_name && matches!(rename_call, Some(RenameCall::Identified(_))) {
+                // During a rename the kernel cannot move its cached name of a directory, and would fail.
+                self.replace_directory_id(node);
+            }
+            let attributes = match self.get_cached_attributes(inode).await {
+                Err(errno) if errno == Errno::ESTALE => continue,
+                result => result?,
+            };
+            // All threads outside this PID namespace have the id 0.
+            if context.pid() != 0 && (rename_call.is_some() || node.get_kind() == NodeKind::Directory) {
+                let lookup = Lookup { time: Instant::now(), parent, name: name.into(), node, rename_call };
+                last_lookups.lock().insert(context.pid(), lookup);
+            }
+            return Ok((attributes, reference));
+        }
+        Err(Errno::ESTALE)
+    }
+}
