@@ -3,7 +3,6 @@
 //! The holder stays the same, so no group logs anything. The source keeps its copies, so no read misses a fragment in
 //! transit, and a drain that a restart interrupts continues with the fragments that the active devices lack.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -105,27 +104,30 @@ impl Drain {
 
     /// Returns those of `copies` that are unreadable and still needed.
     async fn drain_copies(&self, scope: StripeScope, copies: Vec<CopyId>) -> Vec<CopyId> {
-        let mut generations = BTreeMap::new();
-        for target in &self.destinations {
-            let stored = target.list_copies(scope).into_iter();
-            let intact = stored.filter(|copy| target.contains_intact_fragment(scope, copy.fragment));
-            generations.extend(intact.map(|copy| (copy.fragment, copy.generation)));
-        }
-        let drain_copy = |copy: CopyId| {
-            // A copy under a lower generation could be the subject of a delayed deletion.
-            let is_stored = generations.get(&copy.fragment).is_some_and(|&stored| stored >= copy.generation);
-            async move {
-                if !is_stored && !self.copy_fragment(scope, copy).await {
-                    return Some(copy);
-                }
-                _ = self
-                    .remaining_count
-                    .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1));
-                None
+        let drain_copy = |copy: CopyId| async move {
+            if !self.has_destination_copy(scope, copy).await && !self.copy_fragment(scope, copy).await {
+                return Some(copy);
             }
+            _ = self.remaining_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1));
+            None
         };
         let results = stream::iter(copies).map(drain_copy).buffer_unordered(CONCURRENT_COPY_COUNT_MAX);
         results.filter_map(std::future::ready).collect().await
+    }
+
+    /// Returns whether a destination can supply `copy`. An earlier copy there may be corrupt, so each is read.
+    async fn has_destination_copy(&self, scope: StripeScope, CopyId { fragment, generation }: CopyId) -> bool {
+        let mut has_copy = false;
+        for target in &self.destinations {
+            let Some(stored) = target.find_copy(scope, fragment) else { continue };
+            let result = target.read_fragment(scope, fragment, &[]).await;
+            if result.and_then(|bytes| verify_fragment(fragment, &bytes)).is_err() {
+                return false;
+            }
+            // A copy under a lower generation could be the subject of a delayed deletion.
+            has_copy |= stored.generation >= generation;
+        }
+        has_copy
     }
 
     /// Returns whether the source's copy is no longer needed. If it is unreadable, the leader is asked to rebuild it.
