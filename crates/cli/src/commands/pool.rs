@@ -17,6 +17,8 @@ use crate::values::parse_duration;
 
 /// The servers that `pool create` records for `pool format`, one per line.
 const SERVER_LIST_FILE_NAME: &str = "servers.txt";
+const REPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -217,7 +219,17 @@ async fn scrub_pool(pool: &Pool) -> Result<()> {
     let spinner = start_spinner("scrubbing");
     let before = pool.get_status().await?;
     pool.scrub().await?;
-    let after = pool.get_status().await?;
+    // Leaders count a corrupt fragment only when they have checked its report.
+    let (mut after, deadline) = (pool.get_status().await?, Instant::now() + REPORT_CHECK_TIMEOUT);
+    while after.unverified_holder_count > 0 {
+        ensure!(
+            Instant::now() < deadline,
+            "the scrub has ended, but its findings are not checked after timeout={REPORT_CHECK_TIMEOUT:?}; run `epochstore \
+             wait`, and then `epochstore status`"
+        );
+        tokio::time::sleep(REPORT_POLL_INTERVAL).await;
+        after = pool.get_status().await?;
+    }
     drop(spinner);
     print_line(format!(
         "scrubbed {}; found {} corrupt fragments; {} stripes are degraded",
