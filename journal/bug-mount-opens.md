@@ -14,5 +14,6 @@ destruction to the kernel's `forget`.
 
 **Cost.** Each cached inode keeps its record.
 
-**Tests.** The cases `mount_create_is_applied_twice`, `mount_create_fails_with_stale_handle`, `mount_open_during_unlink` and
+**Tests.** `check_open_after_removal` in `two_clients_see_consistent_files`.
+The cases `mount_create_is_applied_twice`, `mount_create_fails_with_stale_handle`, `mount_open_during_unlink` and
 `mount_open_during_replacement`, which are races.

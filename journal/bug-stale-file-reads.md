@@ -12,6 +12,7 @@ staleness. A mapped page is still read without a request; recalling it would mak
 
 **Cost.** One round trip per read, which dominates small reads; a second if the read ends in a hole; a size query if it
 passes the end. Snapshots are unaffected.
+In one run on a loaded host, sequential reads of 4 KiB from Python took 430 µs in a development build, and 27 µs in 0.4.0.
 
 **Tests.** `check_cached_size` and `check_read_ahead_expires` in `two_clients_see_consistent_files`, now without delays; the
 cases `known_stale_read_after_acknowledgment`, `known_attached_handle_uses_old_size` and `read_after_own_removal`.

@@ -79,7 +79,8 @@ def test_write_after_a_short_one_from_the_same_buffer_is_stored(tmp_path: Path) 
         offset = short_write.result()
         os.pwrite(source.fileno(), expected, 0)
         assert executor.submit(file.write, buffer).result() == len(expected)
-        assert (directory / "file").read_bytes()[offset:].count(b"b") == len(expected)
+        stored = (directory / "file").read_bytes()[offset:]
+        assert len(stored) == stored.count(b"b") == len(expected)
 
 
 def test_restored_directory_keeps_its_inode_number(run: epochstore.Run, mounts: tuple[Path, Path]) -> None:

@@ -32,6 +32,7 @@ async fn two_clients_see_consistent_files() {
     check_unlinked_file(&trees[0]).await;
     check_attributes(&trees[0]).await;
     check_sticky_directory(&trees[0]).await;
+    check_open_after_removal(&trees[0]).await;
     check_rollback(&trees).await;
 }
 
@@ -185,4 +186,14 @@ async fn check_sticky_directory(tree: &FileSystem) {
         assert!(matches!(result, Err(FileError::Store(epochstore_client::Error::PermissionDenied(_)))), "{result:?}");
     }
     tree.remove_path(b"sticky/own", false).await.unwrap();
+}
+
+async fn check_open_after_removal(tree: &FileSystem) {
+    let (new_node, creator) = (NewNode::File { chunk_bytes: None }, Creator::from_process(0o666));
+    let created = tree.create_observed_node(Node::ROOT, b"flag", new_node, creator).await.unwrap();
+    assert_eq!(tree.get_path_metadata(b"flag").await.unwrap(), created.metadata);
+    tree.remove_path(b"flag", false).await.unwrap();
+    let file = tree.open_observed_node(&created, true).unwrap();
+    assert!(matches!(file.write_through(0, b"late").await, Err(FileError::Removed(_))));
+    assert!(matches!(file.read_at(0, &mut [0]).await, Err(FileError::Removed(_))));
 }
