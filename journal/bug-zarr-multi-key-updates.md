@@ -14,7 +14,7 @@ A commit holds 16 MiB of metadata, so a larger operation has one deciding commit
 | operation | deciding commit | other commits |
 |---|---|---|
 | append | the shape, the last chunks, the marker's removal | before: chunks outside the shape; each requires and rewrites the marker |
-| shrink | the shape and the marker | after: clearing, which requires the marker and the metadata |
+| shrink | the shape and the marker | after: clearing, which requires only the marker, so attribute changes cannot starve it |
 | deletion | the documents, the parent's consolidated metadata and the marker | after: removal of the keys that are older than the marker |
 
 The next change of the shape, or creation below the path, finishes the cleanup first. A writer that finds an append's marker
@@ -23,6 +23,7 @@ waits while it changes, and fences the append after 3 s without a commit. Otherw
 An assignment checks its selection against the stored shape. Each chunk then requires the array's generation key, which a shrink
 or deletion removes. A consolidation reads all members at one epoch and requires only the documents that it replaces. A wrapper
 of xarray's `set_variables` collects its resizes into one commit, and defers its writes until after it.
+Those writes repeat after a conflict, also in Dask tasks, because the caller's repetition would add a second record.
 
 | rejected, without being built | reason |
 |---|---|
@@ -40,4 +41,4 @@ the generation key. An append that conflicts encodes and sends its data again. A
 **Tests.** `test_zarr_transactions.py` injects a failure or a competing operation before the commits. Cases:
 `zarr_refused_resize_deletes_chunks`, `zarr_killed_append_is_partial`, `zarr_paused_append_overwrites_later`,
 `zarr_format_2_consolidation_undone`, `zarr_concurrent_creation_replaces_data`, `zarr_dataset_append_misaligned`,
-`zarr_stale_write_reappears_after_growth`.
+`zarr_stale_write_reappears_after_growth`, `zarr_refused_dask_append_adds_record`, `zarr_attribute_updates_starve_shrink`.

@@ -7,6 +7,7 @@ are older than the marker are garbage. The deleter removes them, or else the nex
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import posixpath
 from collections.abc import Iterator
 
@@ -16,13 +17,28 @@ from epochstore._zarr_transactions import (
     format_deletion_marker_key,
     format_generation_key,
     format_shape_marker_key,
+    open_transaction,
     retry_conflicts,
 )
 from epochstore._zarr_updates import ConditionalStore, Conditions, Updates
-from epochstore.errors import Error, OutcomeUnknownError
+from epochstore.errors import Error, NoSpaceError, OutcomeUnknownError
 
 _ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")
 _DOCUMENT_NAMES = (*_ARRAY_DOCUMENT_NAMES, ".zgroup", ".zattrs", ".zmetadata")
+
+
+async def delete_directory(store: ConditionalStore, path: str) -> None:
+    """Delete `path`, without a marker if the pool has no space for one."""
+    try:
+        async with open_transaction(store) as transaction:
+            await begin_deletion(transaction, path)
+    except NoSpaceError:
+        transaction.updates.pop(format_deletion_marker_key(path), None)
+        await asyncio.to_thread(transaction.commit_updates)
+        with _report_remaining_keys(path):
+            await retry_conflicts(lambda: _remove_older_keys(store, path, transaction.commit_epoch, {}))
+    else:
+        await finish_deletions(transaction)
 
 
 async def begin_deletion(transaction: Transaction, path: str) -> None:
@@ -36,10 +52,16 @@ async def begin_deletion(transaction: Transaction, path: str) -> None:
 async def finish_deletions(transaction: Transaction) -> None:
     """Remove the remaining keys of the directories that the committed `transaction` has deleted."""
     for path in transaction.deleted_directories:
-        try:
+        with _report_remaining_keys(path):
             await _remove_garbage(transaction.store, path)
-        except Error as error:
-            raise OutcomeUnknownError(f"Zarr path {path!r} is deleted, but chunks may remain: {error}") from error
+
+
+@contextlib.contextmanager
+def _report_remaining_keys(path: str) -> Iterator[None]:
+    try:
+        yield
+    except Error as error:
+        raise OutcomeUnknownError(f"Zarr path {path!r} is deleted, but chunks may remain: {error}") from error
 
 
 async def require_finished_deletions(transaction: Transaction, path: str) -> None:
@@ -56,20 +78,24 @@ async def require_finished_deletions(transaction: Transaction, path: str) -> Non
 async def _remove_garbage(store: ConditionalStore, path: str) -> None:
     marker_key = format_deletion_marker_key(path)
 
-    def remove_keys(keys: list[str], marker_epoch: int) -> None:
-        for batch in _split_keys(keys):
-            epochs = zip(batch, store._read_epochs(batch), strict=True)
-            garbage: Conditions = {key: epoch for key, epoch in epochs if epoch is not None and epoch <= marker_epoch}
-            if garbage:
-                store._commit_blobs({marker_key: marker_epoch, **garbage}, _build_removals([*garbage]))
-        store._commit_blobs({marker_key: marker_epoch}, {marker_key: None})
-
     async def run_attempt() -> None:
         (marker_epoch,) = await asyncio.to_thread(store._read_epochs, [marker_key])
         if marker_epoch is not None:
-            await asyncio.to_thread(remove_keys, await _list_keys(store, path), marker_epoch)
+            await _remove_older_keys(store, path, marker_epoch, {marker_key: marker_epoch})
+            await asyncio.to_thread(store._commit_blobs, {marker_key: marker_epoch}, {marker_key: None})
 
     await retry_conflicts(run_attempt)
+
+
+async def _remove_older_keys(store: ConditionalStore, path: str, epoch_max: int, conditions: Conditions) -> None:
+    def remove_keys(keys: list[str]) -> None:
+        for batch in _split_keys(keys):
+            epochs = zip(batch, store._read_epochs(batch), strict=True)
+            garbage: Conditions = {key: epoch for key, epoch in epochs if epoch is not None and epoch <= epoch_max}
+            if garbage:
+                store._commit_blobs(conditions | garbage, _build_removals([*garbage]))
+
+    await asyncio.to_thread(remove_keys, await _list_keys(store, path))
 
 
 async def _list_keys(store: ConditionalStore, path: str) -> list[str]:

@@ -43,7 +43,14 @@ from epochstore._zarr_transactions import (
     retry_conflicts,
 )
 from epochstore._zarr_updates import ConditionalStore, Conditions, get_conditional_store, is_conditional
-from epochstore.errors import ConditionFailedError, EpochReclaimedError, Error, InvalidArgumentError
+from epochstore.errors import (
+    ConditionFailedError,
+    EpochReclaimedError,
+    Error,
+    InvalidArgumentError,
+    NoSpaceError,
+    OutcomeUnknownError,
+)
 
 Node: TypeAlias = "AsyncArray[Any] | AsyncGroup"
 
@@ -157,14 +164,22 @@ async def resize_arrays(resizes: Sequence[Resize]) -> int:
     shrinks = [resize for resize in resizes if any(np.less(resize.shape, resize.array.shape))]
 
     async def apply_change(transaction: Transaction) -> None:
+        arrays, outer_shapes = [], {}
         # The caller may have computed the new shape from the handle's, so a stale one would truncate an append.
-        arrays = [await _prepare_resize(transaction, resize.array, checks_shape=True) for resize in resizes]
+        for array, shape, deletes_chunks in resizes:
+            if deletes_chunks and not any(np.greater(shape, array.shape)):
+                # No outer element becomes visible, so the new marker also covers an unfinished cleanup.
+                outer_shapes[array.path] = await read_outer_shape(transaction, array.path)
+                arrays.append(await _reload_metadata(transaction, array, checks_shape=True))
+            else:
+                arrays.append(await _prepare_resize(transaction, array, checks_shape=True))
         for stored, resize in zip(arrays, resizes, strict=True):
             await stored._save_metadata(stored.metadata.update_shape(resize.shape))
         for array, _, deletes_chunks in shrinks:
             transaction.updates[format_generation_key(array.path)] = None
             if deletes_chunks:
-                transaction.updates |= ShapeMarker(array.shape, is_appending=False).build_update(array.path)
+                outer_shape = tuple(map(max, array.shape, outer_shapes.get(array.path) or array.shape))
+                transaction.updates |= ShapeMarker(outer_shape, is_appending=False).build_update(array.path)
 
     _, epoch = await _update_node(resizes[0].array, apply_change)
     for resize in shrinks:
@@ -290,24 +305,40 @@ async def _replace_group_attributes(original: Method, group: Group, new_attribut
 
 
 async def _delete_member(original: Method, group: AsyncGroup, key: str) -> None:
-    async def apply_change(transaction: Transaction) -> None:
+    is_consolidated = False
+
+    async def apply_change(transaction: Transaction, deletes_keys: bool = True) -> None:
+        nonlocal is_consolidated
         stored = await _reload_metadata(transaction, group)
-        await (group.store_path / key).delete_dir()
-        _remove_consolidated_member(stored.metadata, key)
+        if deletes_keys:
+            await (group.store_path / key).delete_dir()
+        is_consolidated = _remove_consolidated_member(stored.metadata, key)
         # The write also fails a concurrent consolidation that has listed the member.
         await stored._save_metadata()
 
-    await _update_node(group, apply_change)
+    try:
+        await _update_node(group, apply_change)
+    except NoSpaceError:
+        # A full pool refuses the group's document, but admits the removal of keys.
+        await (group.store_path / key).delete_dir()
+        try:
+            await _update_node(group, functools.partial(apply_change, deletes_keys=False))
+        except NoSpaceError as error:
+            if is_consolidated:
+                raise OutcomeUnknownError(
+                    f"Zarr member {key!r} is deleted, but the consolidated metadata of {group.name!r} still lists it; "
+                    f"repeat the deletion when the space is free: {error}"
+                ) from error
     _remove_consolidated_member(group.metadata, key)
 
 
-def _remove_consolidated_member(metadata: object, key: str) -> None:
+def _remove_consolidated_member(metadata: object, key: str) -> bool:
     name, _, remainder = key.strip("/").partition("/")
     if consolidated := getattr(metadata, "consolidated_metadata", None):
         if remainder:
-            _remove_consolidated_member(consolidated.metadata.get(name), remainder)
-        else:
-            consolidated.metadata.pop(name, None)
+            return _remove_consolidated_member(consolidated.metadata.get(name), remainder)
+        return consolidated.metadata.pop(name, None) is not None
+    return False
 
 
 async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_parents: bool = False) -> None:

@@ -68,12 +68,16 @@ async def clear_outer_elements(transaction: Transaction, array: AsyncArray[Any],
     """Clear the elements between the shape of `array` and `outer_shape`, remove the marker, and commit."""
     outer, key = copy_with_shape(array, outer_shape), format_shape_marker_key(array.path)
     transaction.marker = {}
-    await _clear_truncated_elements(outer, array.shape)
+    # Every change of the shape also changes the marker. A condition on the document would fail for attribute changes.
+    conditions, transaction.conditions = transaction.conditions, {key: transaction.conditions[key]}
     for coordinates in _iter_outer_chunks(outer, array.shape):
         await (array.store_path / array.metadata.encode_chunk_key(coordinates)).delete()
+    # The deletions have their own commit, because a quota may refuse the writes that follow.
+    await asyncio.to_thread(transaction.commit_updates)
+    await _clear_truncated_elements(outer, array.shape)
     transaction.marker = transaction.updates[key] = None
     await asyncio.to_thread(transaction.commit_updates)
-    transaction.conditions[key] = None
+    transaction.conditions = conditions | {key: None}
 
 
 def _iter_outer_chunks(array: AsyncArray[Any], shape: tuple[int, ...]) -> Iterator[tuple[int, ...]]:

@@ -12,7 +12,6 @@ from typing import Any
 
 import zarr
 from xarray.backends.zarr import ZarrStore as XarrayStore
-from xarray.namedarray.pycompat import is_chunked_array
 from zarr.core.sync import sync
 
 from epochstore._zarr_calls import set_context
@@ -20,6 +19,13 @@ from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_metadata import Resize, deferred_resizes, resize_arrays
 from epochstore._zarr_transactions import retry_conflicts
 from epochstore._zarr_updates import is_conditional
+
+
+class _AppendTarget(zarr.Array):  # type: ignore[type-arg]
+    """Repeats an assignment after a conflict, because the next append's region may begin in the same chunk."""
+
+    def __setitem__(self, selection: Any, value: Any) -> None:
+        sync(retry_conflicts(functools.partial(self._async_array.setitem, selection, value)))
 
 
 def _set_variables(
@@ -42,11 +48,7 @@ def _set_variables(
         if resizes:
             sync(resize_arrays(resizes))
         for source, target, region in writes:
-            if is_chunked_array(source):
-                writer.add(source, target, region)
-            else:
-                # The next append's region may begin in the same chunk.
-                sync(retry_conflicts(functools.partial(target._async_array.setitem, region or ..., source)))
+            writer.add(source, _AppendTarget(target._async_array), region)
     # With `consolidated=False`, xarray relies on its attribute update to erase consolidated metadata of format 3.
     if store._mode != "r+" and not store._consolidate_on_close and group.metadata.zarr_format == 3:
         stored = sync(zarr.AsyncGroup.open(group.store_path))

@@ -25,9 +25,9 @@ from zarr.storage import StorePath
 from epochstore import _native, _zarr_version  # noqa: F401
 from epochstore._arguments import check_integer
 from epochstore._zarr_calls import guard_write, record_version
-from epochstore._zarr_deletion import begin_deletion, finish_deletions
+from epochstore._zarr_deletion import begin_deletion, delete_directory
 from epochstore._zarr_metadata import current_assignment
-from epochstore._zarr_transactions import INTERNAL_PREFIX, find_transaction, open_transaction
+from epochstore._zarr_transactions import INTERNAL_PREFIX, find_transaction
 from epochstore._zarr_updates import (
     Blob,
     Condition,
@@ -155,10 +155,8 @@ class ZarrStore(ConditionalStore):
         self._check_writable()
         if transaction := find_transaction(self):
             await begin_deletion(transaction, prefix.strip("/"))
-            return
-        async with open_transaction(self) as transaction:
-            await begin_deletion(transaction, prefix.strip("/"))
-        await finish_deletions(transaction)
+        else:
+            await delete_directory(self, prefix.strip("/"))
 
     async def getsize_prefix(self, prefix: str) -> int:
         # Zarr passes an array's path, which is also a prefix of other arrays' names.

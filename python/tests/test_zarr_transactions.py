@@ -134,6 +134,47 @@ def test_failed_deletion_leaves_all_elements_or_none(run: epochstore.Run, layout
         assert store.get_sync("a/later") is not None
 
 
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_deletion_without_space_reports_consolidated_metadata(run: epochstore.Run, layout: dict[str, Any]) -> None:
+    def commit_removals(store: ZarrStore, conditions: Any, updates: Any) -> int:
+        if any(value is not None for value in updates.values()):
+            raise epochstore.NoSpaceError("injected")
+        return original(store, conditions, updates)
+
+    store, original = ZarrStore(run), ZarrStore._commit_blobs
+    create_array(store, 12, layout)
+    group = zarr.consolidate_metadata(store)
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="still lists"):
+        patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
+        del group["a"]
+    assert asyncio.run(store.is_empty("a"))
+    del group["a"]
+    assert list(zarr.open_consolidated(store)) == []
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_shrink_covers_an_unfinished_cleanup(run: epochstore.Run, layout: dict[str, Any]) -> None:
+    store = ZarrStore(run)
+    array = create_array(store, 12, layout)
+    with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage):
+        array.resize(5)
+    array.resize(3)
+    assert read_after_growth(store) == [1] * 3
+
+
+def test_dask_append_repeats_a_conflicting_chunk_write(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    def commit_blobs(store: ZarrStore, conditions: Any, updates: Any) -> int:
+        if "a/c/0" in updates and next(write_indexes) == 0:
+            raise epochstore.ConditionFailedError("injected")
+        return original(store, conditions, updates)
+
+    store, original, write_indexes = ZarrStore(run), ZarrStore._commit_blobs, itertools.count()
+    xarray.Dataset({"a": ("time", [1])}).to_zarr(store, encoding={"a": {"chunks": (4,)}})
+    monkeypatch.setattr(ZarrStore, "_commit_blobs", commit_blobs)
+    xarray.Dataset({"a": ("time", [2])}).chunk().to_zarr(store, append_dim="time")
+    assert zarr.open_array(store, path="a")[:].tolist() == [1, 2]
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_paused_assignment_does_not_outlive_its_elements(run: epochstore.Run, is_deleted: bool) -> None:
     store = ZarrStore(run)
