@@ -4,7 +4,9 @@
 
 **Cause.** h5py maps that enum to `bool`, so its fill value became true.
 
-**Fix.** If a file has such a named type, as every NetCDF enum is, the worker disables the mapping and reads the header again.
+**Fix.** If a file has NetCDF's own attributes and such a named type, as every NetCDF enum is, the worker disables the mapping and reads the header again.
 Disabling it always was rejected, because h5py's own Booleans would become integers. The cost is that they do in such a file.
 
-**Test.** The case `import_turns_missing_enum_into_true`.
+A first version ignored those attributes, and a tester found that it changed the Booleans of plain h5py files.
+
+**Tests.** The cases `import_turns_missing_enum_into_true` and `import_turns_booleans_into_integers`.

@@ -112,7 +112,9 @@ def _is_nan_masked(values: Any) -> bool:
     xarray = sys.modules.get("xarray")
     if not xarray or not isinstance(values, xarray.DataArray | xarray.Variable) or values.dtype.kind not in "fc":
         return False
-    return any(values.encoding.get(name) is not None for name in ("_FillValue", "missing_value"))
+    # xarray writes `_FillValue=NaN` by default, and decoding then replaces no element.
+    fill_values = [values.encoding.get(name) for name in ("_FillValue", "missing_value")]
+    return any(value is not None and np.any(np.asarray(value) == np.asarray(value)) for value in fill_values)
 
 
 def _unwrap_container(values: Any) -> Any:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import functools
+import operator
 import re
 import unicodedata
 from collections.abc import Callable, Container, Iterable
@@ -37,9 +38,14 @@ def encode_elements(values: NDArray[Any]) -> NDArray[Any]:
     return values.astype(wider_type) if wider_type else values
 
 
+def is_split_type(dtype: np.dtype[Any], file_dtype: np.dtype[Any]) -> bool:
+    """Return whether an element of `dtype` is stored as a last dimension of `file_dtype`."""
+    return dtype.kind in "cS" and file_dtype.kind != "O"
+
+
 def decode_elements(values: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     """Reverse `encode_elements`, or fail if the file was edited to hold a value that `dtype` cannot."""
-    if dtype.kind in "cS" and values.dtype.kind != "O":
+    if is_split_type(dtype, values.dtype):
         return np.ascontiguousarray(values).view(dtype)[..., 0]
     if dtype.kind == "S":
         values = map_elements(encode_text, values)
@@ -69,6 +75,21 @@ def _read_converted(array: Array, convert: Callable[[NDArray[Any]], NDArray[Any]
 def convert_array(array: Array, dtype: np.dtype[Any], convert: Callable[[NDArray[Any]], NDArray[Any]]) -> Array:
     """Return an array that applies `convert` to each block that it reads."""
     return dataclasses.replace(array, dtype=dtype, read_block=functools.partial(_read_converted, array, convert))
+
+
+def restore_complex_types(tree: Tree) -> None:
+    """Give the named types that h5py has read as complex, and their arrays, the members `r` and `i` again."""
+    compounds = {}
+    for group in tree.groups.values():
+        for name, dtype in group.types.items():
+            if dtype.kind == "c":
+                group.types[name] = compounds[dtype] = np.dtype([(part, f"f{dtype.itemsize // 2}") for part in "ri"])
+    for group in tree.groups.values():
+        for name, array in group.arrays.items():
+            if (compound := compounds.get(array.dtype)) is not None:
+                group.arrays[name] = restored = convert_array(array, compound, operator.methodcaller("view", compound))
+                if (fill_value := array.attributes.get("_FillValue")) is not None:
+                    restored.attributes["_FillValue"] = np.array(fill_value, array.dtype).view(compound)
 
 
 def encode_arrays(tree: Tree, type_kinds: str) -> None:

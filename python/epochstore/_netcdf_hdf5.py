@@ -57,7 +57,7 @@ def open_hdf5_file(file: Any) -> Tree:
     builder = _TreeBuilder("NETCDF4_CLASSIC" if "_nc3_strict" in file.attrs else "NETCDF4")
     builder.add_group("", file["/"], [])
     named_types = [dtype for group in builder.tree.groups.values() for dtype in group.types.values()]
-    if any(dtype.kind == "b" for dtype in named_types):
+    if any(dtype.kind == "b" for dtype in named_types) and builder.is_netcdf:
         # h5py reads a NetCDF enum of FALSE and TRUE as Boolean, and so its fill value as true. The setting is global,
         # but a worker process handles only this file.
         h5py.get_config().bool_names = (uuid.uuid4().hex.encode(), uuid.uuid4().hex.encode())
@@ -76,6 +76,7 @@ def find_dataset(file: Any, path: str) -> Any:
 class _TreeBuilder:
     def __init__(self, data_model: str) -> None:
         self.tree = Tree(data_model, {})
+        self.is_netcdf = False
         # Subgroups come first, which is the order in which the NetCDF library numbers anonymous dimensions.
         self._datasets: list[tuple[str, Any, Array]] = []
         self._paths_by_scale: dict[Any, str] = {}
@@ -96,14 +97,13 @@ class _TreeBuilder:
                 children[name] = source[name]
                 self._record_linked_file(source.file, children[name].file)
         datasets = {name: child for name, child in children.items() if isinstance(child, h5py.Dataset)}
+        self.is_netcdf = self.is_netcdf or any(map(_has_netcdf_attributes, [source, *datasets.values()]))
         self._add_dimensions(path, {name: dataset for name, dataset in datasets.items() if _is_scale(dataset)})
         for name, child in children.items():
             if isinstance(child, h5py.Group):
                 self.add_group(join_path(path, name), child, [*ancestors, source])
         for name, dataset in datasets.items():
-            if not (
-                _is_scale(dataset) and np.bytes_(dataset.attrs.get("NAME", b"")).startswith(_DIMENSION_ONLY_PREFIX)
-            ):
+            if not _is_dimension_only(dataset):
                 with translate_errors(f"variable {join_path(path, name)!r}"):
                     array = _describe_dataset(dataset)
                     if group.arrays.setdefault(name.removeprefix(_NON_COORDINATE_PREFIX), array) is not array:
@@ -180,6 +180,14 @@ class _TreeBuilder:
 
 def _is_scale(source: Any) -> bool:
     return isinstance(source, h5py.Dataset) and bool(source.shape) and source.is_scale
+
+
+def _is_dimension_only(source: Any) -> bool:
+    return _is_scale(source) and np.bytes_(source.attrs.get("NAME", b"")).startswith(_DIMENSION_ONLY_PREFIX)
+
+
+def _has_netcdf_attributes(source: Any) -> bool:
+    return _is_dimension_only(source) or any(name in source.attrs for name in _FORMAT_ATTRIBUTES - {"DIMENSION_LIST"})
 
 
 def _convert_type(dtype: np.dtype[Any]) -> np.dtype[Any]:

@@ -17,13 +17,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from epochstore._netcdf_attributes import FILL_VALUE_ATTRIBUTE, deserialize_value, serialize_value
-from epochstore._netcdf_encoding import decode_elements
+from epochstore._netcdf_encoding import decode_elements, is_split_type
 from epochstore._netcdf_manifest import MANIFEST_ATTRIBUTE, BlockReaders, CheckpointPlan, VariablePlan
-from epochstore._netcdf_tree import Block, build_origin_block, get_type_code
+from epochstore._netcdf_tree import Block, build_origin_block, get_type_code, iter_blocks
+from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Variable
 
 STEP_ATTRIBUTE = "epochstore_step"
 RECORD_ATTRIBUTE = "epochstore_record"
+_SCAN_BYTES_MAX = 32 << 20
 
 
 def _serialize_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
@@ -128,6 +130,9 @@ def apply_record(text: bytes, plan: CheckpointPlan, readers: BlockReaders) -> tu
         record["attrs"] = _apply_edits(record["attrs"], record["converted"], plan.attrs)
         digests = {name: _hash_value(_serialize_variable(name, entry)) for name, entry in plan.variables.items()}
         edited_names = {name for name, _ in digests.items() - record["variable_digests"].items()}
+        for name, change in record["variables"].items():
+            if "dtype" in change and not _is_decodable(plan.variables[name], readers[name], np.dtype(change["dtype"])):
+                edited_names.add(name)
     restored = CheckpointPlan(plan.step, _restore_attributes(record["attrs"], plan.attrs), {})
     restored_readers: BlockReaders = {}
     if record["manifest"] is not None:
@@ -151,6 +156,17 @@ def apply_record(text: bytes, plan: CheckpointPlan, readers: BlockReaders) -> tu
             read_block = functools.partial(_read_decoded, read_block, planned.shape, variable.dtype)
         restored_readers[entry["name"]] = read_block
     return restored, restored_readers
+
+
+def _is_decodable(variable: VariablePlan, read_block: Callable[[Block], NDArray[Any]], dtype: np.dtype[Any]) -> bool:
+    if is_split_type(dtype, variable.dtype):
+        return True
+    for block in iter_blocks(variable.shape, variable.dtype, variable.file_chunks, _SCAN_BYTES_MAX):
+        try:
+            decode_elements(read_block(block), dtype)
+        except InvalidArgumentError:
+            return False
+    return True
 
 
 def _read_decoded(

@@ -21,7 +21,7 @@ import h5py
 
 from epochstore._arguments import check_integer, check_step
 from epochstore._netcdf_classic import DATA_MODELS, open_classic_file
-from epochstore._netcdf_encoding import encode_arrays, legalize_names
+from epochstore._netcdf_encoding import encode_arrays, legalize_names, restore_complex_types
 from epochstore._netcdf_hdf5 import open_hdf5_file
 from epochstore._netcdf_library import append_attribute
 from epochstore._netcdf_manifest import BlockReaders, CheckpointPlan, build_tree, plan_checkpoint
@@ -237,6 +237,7 @@ def _import_batch(path: str, checkpoint: CheckpointWriter, batch: _Batch) -> Non
 def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, block_bytes_max: int) -> None:
     variables = {variable.name: variable for variable in checkpoint.list_variables()}
     tree = build_tree(variables, checkpoint.attrs)
+    restore_complex_types(tree)
     encode_arrays(tree, "bfcSU")
     legalize_names(tree)
     if tree.data_model not in (None, "NETCDF4") and not _fits_data_model(tree, variables, checkpoint.attrs):
