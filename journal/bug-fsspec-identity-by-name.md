@@ -6,9 +6,12 @@ the old one, and `blockcache::` mixed two files.
 **Cause.** Their identity was a name, without a version.
 
 **Fix.** A file system keeps its snapshot's epoch and a file its inode number, and a copy that finds another fails. fsspec's cache of
-wrapper instances drops one whose names have moved. `blockcache::` reads through the open file, and checks a file before it reuses
-its blocks. Making wrappers uncachable was rejected: their temporary directories would not be reused.
+wrapper instances drops one whose names have moved. `blockcache::` reads through the open file, and has one entry and
+local file per version. A first fix set `check_files`, but a tester found that fsspec then writes the new version into the local
+file of the old one. Removing that file was rejected: other processes' metadata may still list its blocks.
+Making wrappers uncachable was rejected: their temporary directories would not be reused.
 
-**Cost.** Each open of a wrapped URL looks up the container and the snapshot.
+**Cost.** Each open of a wrapped URL looks up the container and the snapshot. Old versions stay in the cache until it is cleared.
 
-**Tests.** The cases `fsspec_copy_reads_other_version`, `fsspec_cache_outlives_snapshot`, `fsspec_block_cache_mixes_files`.
+**Tests.** The cases `fsspec_copy_reads_other_version`, `fsspec_cache_outlives_snapshot`, `fsspec_block_cache_mixes_files`,
+`fsspec_block_cache_keeps_replaced_suffix`, `fsspec_cached_file_reads_other_version`.

@@ -2,11 +2,18 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 from collections.abc import Callable
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.implementations.cached import CachingFileSystem
+from fsspec.utils import tokenize
+
+from epochstore._open_files import CachedFile
+
+_VERSION_SEPARATOR = "@"
 
 
 def find_tree(file_system: object) -> tuple[Any, list[object]]:
@@ -49,5 +56,49 @@ def _wrap_predicate(name: str, kinds: tuple[str, ...]) -> None:
     setattr(CachingFileSystem, name, check_kind)
 
 
+class _Proxy:
+    """Has `attributes`, and delegates all others to `target`."""
+
+    def __init__(self, target: object, **attributes: object) -> None:
+        self._target = target
+        vars(self).update(attributes)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._target, name)
+
+
+def _open_version(cache: CachingFileSystem, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+    """Give each version of a file its own entry in `blockcache::`. fsspec maps one local file per path."""
+    if mode != "rb" or find_tree(cache)[0] is None:
+        return _open_original(cache, path, mode, *arguments, **options)
+    path = cache._strip_protocol(path)
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(cache.fs.open(path, mode, **(options | {"cache_type": "none"})))
+        if not isinstance(file, CachedFile):
+            stack.pop_all()
+            return file
+        version = tokenize(file._file._inode_number, file.size, cache.fs.ukey(path))
+        key = f"{path}{_VERSION_SEPARATOR}{version}"
+
+        def take_file(*_: object, **__: object) -> Any:
+            stack.pop_all()
+            return file
+
+        target = _Proxy(cache.fs, _open=take_file, ukey=lambda _: version, _strip_protocol=lambda _: key)
+        proxy = _Proxy(cache, fs=target, _strip_protocol=lambda _: key)
+        vars(proxy)["close_and_update"] = functools.partial(CachingFileSystem.close_and_update, proxy)
+        return _open_original(proxy, key, mode, **options)
+
+
+def _remove_versions(cache: CachingFileSystem, path: str) -> None:
+    _remove_original(cache, path)
+    if type(cache) is CachingFileSystem and find_tree(cache)[0] is not None:
+        for key in [*cache._metadata.cached_files[-1]]:
+            if key.rpartition(_VERSION_SEPARATOR)[0] == cache._strip_protocol(path):
+                _remove_original(cache, key)
+
+
+_open_original, CachingFileSystem._open = CachingFileSystem._open, _open_version
+_remove_original, CachingFileSystem.pop_from_cache = CachingFileSystem.pop_from_cache, _remove_versions
 _wrap_predicate("exists", ("file", "directory", "link"))
 _wrap_predicate("isfile", ("file",))

@@ -57,7 +57,7 @@ def move_paths(file_system: FileSystem, source: Any, target: Any, recursive: boo
             file_system.replace(source_path, target_path)
     for source_path, target_path in reversed(directories):
         file_system.makedirs(target_path, exist_ok=True)
-        if not file_system.ls(source_path, detail=False):
+        if not file_system._get_native().list_names(os.fsencode(source_path)):
             file_system.rmdir(source_path)
 
 

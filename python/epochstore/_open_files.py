@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 
 # Appends are collected up to this size, because each costs a conditional commit.
 _APPEND_BUFFER_BYTES = 1 << 20
+_LINE_READ_BYTES = 4 << 10
 _LINE_BUFFER_BYTES = 64 << 10
 _LINE_BUFFER_LIFETIME_SECONDS = 0.1
 # A larger read first asks for the size, so that it allocates no more than the file has.
@@ -64,6 +65,8 @@ class File(io.RawIOBase):
     _write_error: Exception | None = None
     # Whether a write has returned whose result no later call has reported.
     _has_unreported_writes = False
+    # Whether a flush has raised a failure, and no write has returned since.
+    _has_failed_flush = False
 
     def __init__(
         self, file_system: FileSystem, path: str, mode: str, position: int = 0, inode_number: int | None = None
@@ -72,6 +75,7 @@ class File(io.RawIOBase):
         if access not in ("r", "w", "x", "a"):
             raise InvalidArgumentError(f"mode={mode!r} is not r, w, x or a, with optional b and +")
         self.fs, self.path, self.mode = file_system, path, mode
+        self._renamed_path = path
         self._position_lock = threading.RLock()
         self._process_id = os.getpid()
         self._pending_appends = bytearray()
@@ -79,8 +83,7 @@ class File(io.RawIOBase):
         flags = (self.writable(), access != "r", access == "x", access == "w")
         self._native_file = file_system._get_native().open_file(os.fsencode(path), flags)
         self._inode_number = self._native_file.get_inode_number()
-        if inode_number not in (None, self._inode_number):
-            raise OSError(errno.ESTALE, f"{path!r} was replaced after the original of this copy had opened it")
+        self._check_inode_number(inode_number)
         self._position = position
         if access == "a":
             with _ignore_removal():
@@ -144,13 +147,25 @@ class File(io.RawIOBase):
 
     @_serialize_calls
     def readline(self, size: int | None = -1, /) -> bytes:
+        self._line_buffer = b""
+        return self._read_buffered_line(size, _LINE_READ_BYTES)
+
+    def __iter__(self) -> Iterator[bytes]:
+        """A loop reads ahead, and sees every write that was confirmed before it began."""
+        self._begin_read()
+        with self._position_lock:
+            self._line_buffer = b""
+        return iter(self._read_buffered_line, b"")
+
+    @_serialize_calls
+    def _read_buffered_line(self, size: int | None = None, read_bytes: int = _LINE_BUFFER_BYTES) -> bytes:
         self._begin_read()
         remaining_count, parts = sys.maxsize if size is None or size < 0 else size, []
         position = self._position
         while remaining_count:
             start = position - self._line_buffer_offset
             if not 0 <= start < len(self._line_buffer) or time.monotonic() > self._line_buffer_deadline:
-                self._line_buffer = self._read_range(position, _LINE_BUFFER_BYTES)
+                self._line_buffer, read_bytes = self._read_range(position, read_bytes), _LINE_BUFFER_BYTES
                 self._line_buffer_offset, start = position, 0
                 self._line_buffer_deadline = time.monotonic() + _LINE_BUFFER_LIFETIME_SECONDS
             end = self._line_buffer.find(b"\n", start) + 1 or len(self._line_buffer)
@@ -169,7 +184,7 @@ class File(io.RawIOBase):
         except Error as error:
             self._has_unreported_writes &= isinstance(error, InvalidArgumentError)
             raise
-        self._has_unreported_writes = True
+        self._has_unreported_writes, self._has_failed_flush = True, False
         if _exit_handler.exiting_process_id == self._process_id:
             # Other threads and exit handlers can write after the exit has flushed this file.
             with self._fail_exit_on_lost_write():
@@ -207,11 +222,15 @@ class File(io.RawIOBase):
         return size
 
     def flush(self) -> None:
-        # The queued writes of an inherited file are the parent's.
-        if self._native_file is not None and self._process_id == os.getpid():
+        # The queued writes of an inherited file are the parent's. Another thread may close the file during this call.
+        if (native := self._native_file) is not None and self._process_id == os.getpid():
             self._line_buffer, self._has_unreported_writes = b"", False
-            self._send_appends()
-            self._native_file.sync_writes()
+            try:
+                self._send_appends(native)
+                native.sync_writes()
+            except (Error, OSError):
+                self._has_failed_flush = True
+                raise
 
     @_serialize_calls
     def close(self) -> None:
@@ -242,6 +261,10 @@ class File(io.RawIOBase):
             raise InvalidArgumentError(f"{self.path!r} is open for writing, so it cannot be pickled")
         return File, (self.fs, self.path, self.mode, self._position, self._inode_number)
 
+    def _check_inode_number(self, expected: int | None) -> None:
+        if expected not in (None, self._inode_number):
+            raise OSError(errno.ESTALE, f"{self.path!r} was replaced after the original of this copy had opened it")
+
     def _begin_read(self) -> _native.File:
         if not self.readable():
             raise io.UnsupportedOperation(f"{self.path!r} is not open for reading")
@@ -252,11 +275,11 @@ class File(io.RawIOBase):
         native, buffer = self._begin_read(), bytearray(byte_count)
         return bytes(memoryview(buffer)[: native.read_at(offset, buffer)])
 
-    def _send_appends(self) -> None:
+    def _send_appends(self, native: _native.File | None = None) -> None:
         if "a" not in self.mode:
             return
         # This refuses a forked child, which may have inherited the lock in the locked state.
-        native = self._get_native()
+        native = native or self._get_native()
         with self._position_lock:
             self._check_write_error()
             if self._pending_appends:
@@ -332,16 +355,25 @@ atexit.register(_exit_handler.flush_files)
 
 def rename_path(file_system: FileSystem, source: str, target: str) -> None:
     """Rename after this process's queued writes. Each `fsspec.open` has its own file system object."""
-    for file in _list_writable_files():
-        if file.fs == file_system:
-            try:
-                with _ignore_removal():
-                    file.flush()
-            except BaseException:
-                # The caller may take the exception for a failure of the rename alone.
-                file._has_unreported_writes = True
-                raise
+    files = [file for file in _list_writable_files() if file.fs == file_system]
+    moved_files = [file for file in files if f"{file._renamed_path}/".startswith(f"{source}/")]
+    for file in files:
+        is_failure_reported = file._has_failed_flush or file._write_error is not None
+        has_unreported_writes = file._has_unreported_writes
+        try:
+            with _ignore_removal():
+                file.flush()
+        except BaseException as error:
+            # A failure persists until the file is closed. Once reported, it only prevents renames of that file.
+            if is_failure_reported and file not in moved_files and isinstance(error, Error | OSError):
+                file._has_unreported_writes |= has_unreported_writes
+                continue
+            # The caller may take the exception for a failure of the rename alone.
+            file._has_unreported_writes = True
+            raise
     file_system._get_native().rename_path(os.fsencode(source), os.fsencode(target))
+    for file in moved_files:
+        file._renamed_path = target + file._renamed_path.removeprefix(source)
 
 
 class StagedFile(File):
@@ -377,6 +409,10 @@ class StagedFile(File):
             else:
                 self.fs._get_native().rename_path(os.fsencode(self.path), os.fsencode(self._target_path))
 
+    def disable_implicit_flush(self) -> None:
+        """Keep the exit and renames from waiting for writes that will be discarded."""
+        _writable_files.pop(id(self), None)
+
     def discard(self) -> None:
         with contextlib.suppress(Error, OSError):
             self.close()
@@ -395,6 +431,12 @@ class CachedFile(AbstractBufferedFile):  # type: ignore[misc]
         if name == "cache" and hasattr(value, "multi_fetcher"):
             value.multi_fetcher = None
         super().__setattr__(name, value)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return *super().__reduce__()[:2], {"inode_number": self._file._inode_number}
+
+    def __setstate__(self, state: dict[str, int]) -> None:
+        self._file._check_inode_number(state["inode_number"])
 
     def close(self) -> None:
         super().close()

@@ -14,6 +14,7 @@ import threading
 import time
 import weakref
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from datetime import timedelta
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
@@ -121,12 +122,26 @@ def fail_exit() -> None:
 
 def wait_for_cleanup(task: _native.Task) -> None:
     """Wait for `task` and raise its error. All cleanups that one Ctrl-C or `sys.exit` causes share a short timeout."""
+    deadline = _find_interrupt_deadline()
+    if deadline is None or _wait_until_deadline(task, deadline):
+        task.get_result()
+
+
+def run_cleanup(cleanup: Callable[[], None]) -> None:
+    """Call `cleanup`, with the timeout of `wait_for_cleanup`. After the timeout it continues in the background."""
+    if (deadline := _find_interrupt_deadline()) is None:
+        cleanup()
+        return
+    thread = threading.Thread(target=cleanup, daemon=True)
+    thread.start()
+    thread.join(max(0.0, deadline - time.monotonic()))
+
+
+def _find_interrupt_deadline() -> float | None:
     exception = sys.exception()
-    if exception is not None and not isinstance(exception, Exception):
-        deadline = vars(exception).setdefault("_epochstore_deadline", time.monotonic() + _INTERRUPT_TIMEOUT_SECONDS)
-        if not _wait_until_deadline(task, deadline):
-            return
-    task.get_result()
+    if exception is None or isinstance(exception, Exception):
+        return None
+    return float(vars(exception).setdefault("_epochstore_deadline", time.monotonic() + _INTERRUPT_TIMEOUT_SECONDS))
 
 
 def _wait_until_deadline(task: _native.Task, deadline: float) -> bool:

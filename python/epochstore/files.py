@@ -34,7 +34,7 @@ from epochstore import _native
 from epochstore._file_caches import InstanceCache, find_tree
 from epochstore._file_moves import move_paths, pair_paths
 from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
-from epochstore._process import Handle
+from epochstore._process import Handle, run_cleanup
 from epochstore._zarr_calls import guard_write, record_version
 from epochstore.container import Container
 from epochstore.errors import (
@@ -274,7 +274,10 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             self.mkdir(path)
 
     def rmdir(self, path: str) -> None:
-        """Remove a directory that `ls` shows as empty, with the staged files that killed writers have left."""
+        self._get_native().remove_path(self._encode_path(path), True)
+
+    def _remove_with_staged_files(self, path: str) -> None:
+        """Remove a directory that `ls` shows as empty."""
         native, directory = self._get_native(), self._encode_path(path)
         if all(map(STAGED_NAME_PATTERN.fullmatch, names := native.list_names(directory))):
             for name in names:
@@ -333,7 +336,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             if not recursive or not self.isdir(entry_path):
                 self.rm_file(entry_path)
             elif entry_path != self.root_marker and (maxdepth is None or not self.ls(entry_path, detail=False)):
-                self.rmdir(entry_path)
+                self._remove_with_staged_files(entry_path)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):
@@ -446,16 +449,25 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         compress = compr[get_compression(path, options.get("compression"))]
         self.makedirs(self._parent(path), exist_ok=True)
         staged = StagedFile(self, path, open_mode)
-        try:
-            compressor = compress(staged, mode="w")
-            with staged if compressor is staged else CompressedWriter(compressor, staged) as file:
-                yield file
-            staged.commit()
-        except BaseException as error:
+        file = staged
+
+        def discard_file(error: BaseException) -> None:
+            with contextlib.suppress(Error, OSError):
+                file.close()
             # In an outage the removal would wait for another timeout.
             if not isinstance(error, UnavailableError | OutcomeUnknownError):
                 with contextlib.suppress(Error, OSError):
                     staged.discard()
+
+        try:
+            if (compressor := compress(staged, mode="w")) is not staged:
+                file = CompressedWriter(compressor, staged)
+            yield file
+            file.close()
+            staged.commit()
+        except BaseException as error:
+            staged.disable_implicit_flush()
+            run_cleanup(functools.partial(discard_file, error))
             raise
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> File | CachedFile:
@@ -495,9 +507,6 @@ def _set_cache_attribute(cache: CachingFileSystem | DirFileSystem, name: str, va
         return
     if not isinstance(type(cache)._cache, InstanceCache):
         type(cache)._cache = InstanceCache(type(cache)._cache)
-    if type(cache) is CachingFileSystem:
-        # `blockcache::` would complete the blocks of a replaced file with those of its successor.
-        cache.check_files = True
     if isinstance(cache, CachingFileSystem):
         directory_name = f"epochstore-{tokenize(tree.compute_identity(), prefixes)}"
         cache.storage = cache._metadata._storage = [os.path.join(path, directory_name) for path in cache.storage]

@@ -71,3 +71,53 @@ def test_removal_of_a_directory_removes_abandoned_files(run: epochstore.Run) -> 
     tree._open("/output/file", "wb", autocommit=False).close()
     tree.rm("output", recursive=True)
     assert not tree.exists("output")
+
+
+def test_rename_succeeds_during_the_close_of_another_file(run: epochstore.Run) -> None:
+    def close_and_send(*arguments: Any) -> None:
+        del file._send_appends
+        file.close()
+        file._send_appends(*arguments)
+
+    tree = FileSystem(run)
+    tree.pipe_file("source", b"data")
+    file = tree.open("log", "ab")
+    file.write(b"line")
+    file._send_appends = close_and_send
+    tree.mv("source", "target")
+    assert tree.cat("/", recursive=True) == {"/log": b"line", "/target": b"data"}
+
+
+def test_reported_append_failure_prevents_only_renames_of_its_file(run: epochstore.Run) -> None:
+    class FullFile:
+        def append(self, data: object) -> int:
+            raise epochstore.NoSpaceError("injected")
+
+    tree = FileSystem(run)
+    tree.pipe_file("source", b"data")
+    file = tree.open("log", "ab")
+    tree.mv("log", "output/log")
+    file._native_file = FullFile()
+    file.write(b"line")
+    try:
+        for source in ("source", "output/log", "output"):
+            with pytest.raises(epochstore.NoSpaceError):
+                tree.replace(source, "target")
+        tree.mv("source", "target")
+    finally:
+        with pytest.raises(epochstore.NoSpaceError):
+            file.close()
+    assert tree.cat_file("target") == b"data"
+
+
+def test_readline_and_a_new_loop_see_confirmed_writes(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("epochstore._open_files._LINE_BUFFER_LIFETIME_SECONDS", 3600)
+    tree = FileSystem(run)
+    tree.pipe_file("file", b"a\n" * 4)
+    with tree.open("file") as reader, tree.open("file", "r+b") as writer:
+        assert reader.readline() == b"a\n"
+        for line, read_line in [(b"b\n", reader.readline), (b"c\n", lambda: next(iter(reader)))]:
+            writer.seek(0)
+            writer.write(line * 4)
+            writer.flush()
+            assert read_line() == line
