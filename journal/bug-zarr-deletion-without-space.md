@@ -9,7 +9,8 @@ raises if consolidated metadata still lists the member. A shrink deletes whole c
 shrink takes over an unfinished cleanup's marker.
 
 **Cost.** Without a marker, a deletion of more than one commit, about 3,500 keys, is not finished by the next creation. If it is
-interrupted and not repeated, a new array at that path shows the remaining chunks.
+interrupted and not repeated, a new array at that path shows the remaining chunks
+(`test_failed_deletion_without_space_leaves_no_elements`, expected to fail).
 
 **Open.** A shrink needs space for its document (`zarr_truncation_refused_in_full_pool`), so it raises and changes nothing. Deleting
 chunks first was rejected: a refusal, a conflict or a crash would leave fill values within the shape. A fix needs servers that admit

@@ -58,6 +58,12 @@ def raise_outage() -> None:
     raise epochstore.UnavailableError("injected")
 
 
+def commit_removals(store: ZarrStore, conditions: Any, updates: Any, commit: Any = ZarrStore._commit_blobs) -> Any:
+    if any(value is not None for value in updates.values()):
+        raise epochstore.NoSpaceError("injected")
+    return commit(store, conditions, updates)
+
+
 def create_array(store: ZarrStore, length: int, layout: dict[str, Any]) -> Any:
     return zarr.create_array(store, name="a", data=np.ones(length, "i4"), fill_value=0, overwrite=True, **layout)
 
@@ -136,12 +142,7 @@ def test_failed_deletion_leaves_all_elements_or_none(run: epochstore.Run, layout
 
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_deletion_without_space_reports_consolidated_metadata(run: epochstore.Run, layout: dict[str, Any]) -> None:
-    def commit_removals(store: ZarrStore, conditions: Any, updates: Any) -> int:
-        if any(value is not None for value in updates.values()):
-            raise epochstore.NoSpaceError("injected")
-        return original(store, conditions, updates)
-
-    store, original = ZarrStore(run), ZarrStore._commit_blobs
+    store = ZarrStore(run)
     create_array(store, 12, layout)
     group = zarr.consolidate_metadata(store)
     with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="still lists"):
@@ -160,6 +161,17 @@ def test_shrink_covers_an_unfinished_cleanup(run: epochstore.Run, layout: dict[s
         array.resize(5)
     array.resize(3)
     assert read_after_growth(store) == [1] * 3
+
+
+@pytest.mark.xfail(reason="a full pool has no space for the deletion's marker", raises=AssertionError, strict=True)
+def test_failed_deletion_without_space_leaves_no_elements(run: epochstore.Run) -> None:
+    store = ZarrStore(run)
+    create_array(store, 12, LAYOUTS[0])
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="may remain"):
+        patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
+        with intercept_call(ZarrStore, "_commit_blobs", 2, raise_outage):
+            asyncio.run(store.delete_dir("a"))
+    assert not np.any(zarr.create_array(store, name="a", shape=12, dtype="i4", chunks=(2,))[:])
 
 
 def test_dask_append_repeats_a_conflicting_chunk_write(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
