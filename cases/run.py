@@ -120,6 +120,9 @@ def main() -> int:
     patterns, counts = load_expected_failures(), Counter[str]()
     if arguments.skip_exclusive:
         counts["SKIP"], exclusive_paths = len(exclusive_paths), []
+    # An expected failure also fails beside other cases.
+    concurrent_paths[:0] = [path for path in exclusive_paths if path.stem in patterns]
+    exclusive_paths = [path for path in exclusive_paths if path.stem not in patterns]
     for paths, job_count in ((concurrent_paths, arguments.jobs), (exclusive_paths, 1)):
         with ThreadPoolExecutor(job_count) as executor:
             names = {executor.submit(execute_case, path): path.stem for path in paths}
