@@ -418,11 +418,16 @@ impl ConnectionTask {
 
     async fn receive_replies(&self, mut reader: FrameReader<'_>, stream: &TcpStream) -> Result<Infallible> {
         let mut unacknowledged_bytes = 0;
+        // The handshake is the answer for which the first request has waited.
+        let first_request_id = self.connection.requests.lock().outstanding.find_first_request_id();
+        self.record_answer(first_request_id);
         loop {
-            self.record_answer();
-            while let Some(frame) = reader.take_frame()? {
+            let mut next_frame = reader.take_frame()?;
+            self.record_answer(next_frame.as_ref().map(|frame| frame.request_id));
+            while let Some(frame) = next_frame {
                 unacknowledged_bytes += frame.payload_bytes;
                 self.complete_request(frame, stream)?;
+                next_frame = reader.take_frame()?;
             }
             // The server counts a paced reply against its link until it is acknowledged.
             if unacknowledged_bytes >= UNSCHEDULED_BYTES_MAX {
@@ -433,10 +438,12 @@ impl ConnectionTask {
         }
     }
 
-    fn record_answer(&self) {
+    fn record_answer(&self, request_id: Option<u64>) {
         let (requests, now) = (&mut *self.connection.requests.lock(), Instant::now());
-        // The answer may be a prompt one to the last request, while the server holds earlier ones.
-        let start_time = std::mem::replace(&mut requests.wait_start_time, now).max(requests.last_request_time);
+        // An answer without a known request may be a prompt one to the last, while the server holds earlier ones.
+        let send_time =
+            request_id.and_then(|id| requests.outstanding.get_send_time(id)).unwrap_or(requests.last_request_time);
+        let start_time = std::mem::replace(&mut requests.wait_start_time, now).max(send_time);
         let delay_milliseconds = (now - start_time).as_millis() as u64;
         if delay_milliseconds > 0 && requests.outstanding.count_requests() > 0 {
             self.dialer.longest_answer_delay_milliseconds.fetch_max(delay_milliseconds, Ordering::Relaxed);

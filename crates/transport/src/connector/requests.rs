@@ -14,7 +14,7 @@ pub(super) type ReplySender = oneshot::Sender<Result<Reply>>;
 #[derive(Default)]
 pub(super) struct OutstandingRequests {
     /// A request that is cancelled after it was sent stays here until its reply, so it still counts as silence.
-    requests: HashMap<u64, (ReplySender, PayloadState)>,
+    requests: HashMap<u64, (ReplySender, PayloadState, Instant)>,
     /// The payloads that wait for their grant.
     announced_payloads: HashMap<u64, Payload>,
     announcement_count: usize,
@@ -36,6 +36,14 @@ impl OutstandingRequests {
         self.requests.len()
     }
 
+    pub fn find_first_request_id(&self) -> Option<u64> {
+        self.requests.keys().min().copied()
+    }
+
+    pub fn get_send_time(&self, request_id: u64) -> Option<Instant> {
+        self.requests.get(&request_id).map(|&(_, _, send_time)| send_time)
+    }
+
     /// Returns whether a payload has been queued for the socket, and is unanswered.
     pub fn has_sent_payload(&self) -> bool {
         self.unscheduled_bytes > 0 || self.announcement_count > self.announced_payloads.len()
@@ -53,13 +61,13 @@ impl OutstandingRequests {
 
     pub fn add_request(&mut self, request_id: u64, sender: ReplySender, payload_bytes: usize) {
         self.unscheduled_bytes += payload_bytes;
-        self.requests.insert(request_id, (sender, PayloadState::Unscheduled(payload_bytes)));
+        self.requests.insert(request_id, (sender, PayloadState::Unscheduled(payload_bytes), Instant::now()));
     }
 
     pub fn add_announcement(&mut self, request_id: u64, sender: ReplySender, payload: Payload) {
         self.announcement_count += 1;
         self.announced_payloads.insert(request_id, payload);
-        self.requests.insert(request_id, (sender, PayloadState::Announced { is_renewed: false }));
+        self.requests.insert(request_id, (sender, PayloadState::Announced { is_renewed: false }, Instant::now()));
     }
 
     pub fn set_standing_window(&mut self, byte_count: usize) {
@@ -71,7 +79,7 @@ impl OutstandingRequests {
         let payload_bytes = self.announced_payloads.get(&request_id).into_iter().flatten().map(|part| part.len()).sum();
         let is_needed = self.is_grant_needed(payload_bytes) && is_expired();
         match self.requests.get_mut(&request_id) {
-            Some((_, PayloadState::Announced { is_renewed })) if is_needed => !std::mem::replace(is_renewed, true),
+            Some((_, PayloadState::Announced { is_renewed }, _)) if is_needed => !std::mem::replace(is_renewed, true),
             _ => false,
         }
     }
@@ -82,7 +90,7 @@ impl OutstandingRequests {
     }
 
     pub fn remove_request(&mut self, request_id: u64) -> Option<ReplySender> {
-        let (sender, state) = self.requests.remove(&request_id)?;
+        let (sender, state, _) = self.requests.remove(&request_id)?;
         match state {
             PayloadState::Unscheduled(byte_count) => self.unscheduled_bytes -= byte_count,
             PayloadState::Announced { .. } => {
@@ -97,7 +105,7 @@ impl OutstandingRequests {
     /// on the hasher.
     pub fn into_senders(self) -> Vec<(u64, ReplySender)> {
         let mut senders =
-            Vec::from_iter(self.requests.into_iter().map(|(request_id, (sender, _))| (request_id, sender)));
+            Vec::from_iter(self.requests.into_iter().map(|(request_id, (sender, ..))| (request_id, sender)));
         senders.sort_unstable_by_key(|(request_id, _)| *request_id);
         senders
     }
