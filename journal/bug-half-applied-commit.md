@@ -10,8 +10,9 @@ intents too.
 
 **Fix.** A latest read sends a new inquiry about each overlapping intent, and takes the group's last epoch only after the answers.
 Inquiries carry the leader's configuration and a round number, so a delayed answer does not count. The coordinator confirms its
-leadership before it answers "undecided". A read of several groups takes its epoch from latest reads with the new `Query::EpochOnly`,
-which overlaps the intents of the object that it is going to read.
+leadership before it answers "undecided". A read of several groups takes its epoch from latest reads that return nothing,
+but overlap the same boxes or keys. The first version overlapped the whole object. A further tester showed that reads then failed while an
+unrelated commit's coordinator was unavailable (`unrelated_intent_blocks_latest_read`).
 
 **Rejected.** The client's seen epoch as the minimum helps only that process. A container in `GetLastEpoch` would make a read wait for
 the coordinators of all other arrays.

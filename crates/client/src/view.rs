@@ -110,12 +110,15 @@ impl<'a> View<'a> {
     /// Chooses the epoch of a latest read that is going to query `groups`, unless it has one. `object` is the only
     /// object that it reads, if there is just one.
     pub(crate) async fn fix_epoch(&mut self, mut groups: Vec<GroupId>, object: Option<ObjectId>) -> Result<()> {
+        groups.sort_unstable();
+        groups.dedup();
+        self.run_epoch_queries(groups.into_iter().map(|group| (group, Query::EpochOnly(object))).collect()).await
+    }
+
+    async fn run_epoch_queries(&mut self, queries: Vec<(GroupId, Query)>) -> Result<()> {
         if let ReadEpoch::Latest { minimum } = self.epoch {
-            groups.sort_unstable();
-            groups.dedup();
             let (container, latest) = (self.container, ReadEpoch::Latest { minimum: Epoch::ZERO });
-            let requests =
-                groups.into_iter().map(|group| send_query(container, group, latest, Query::EpochOnly(object)));
+            let requests = queries.into_iter().map(|(group, query)| send_query(container, group, latest, query));
             let replies = run_requests(requests.collect()).await?;
             self.epoch = ReadEpoch::Issued(replies.iter().flatten().map(|reply| reply.epoch).fold(minimum, Epoch::max));
         }
@@ -127,8 +130,9 @@ impl<'a> View<'a> {
         &mut self,
         queries: Vec<(GroupId, Query)>,
     ) -> Result<Vec<Option<QueryResult>>> {
-        if queries.len() > 1 {
-            self.fix_epoch(queries.iter().map(|(group, _)| *group).collect(), find_only_object(&queries)).await?;
+        if queries.len() > 1 && matches!(self.epoch, ReadEpoch::Latest { .. }) {
+            self.run_epoch_queries(queries.iter().map(|(group, query)| (*group, make_epoch_query(query))).collect())
+                .await?;
         }
         let (container, epoch) = (self.container, self.epoch);
         let requests = queries.into_iter().map(|(group, query)| send_query(container, group, epoch, query)).collect();
@@ -186,18 +190,15 @@ impl<'a> View<'a> {
     }
 }
 
-/// Returns the object that `queries` read, or `None` if they read several.
-fn find_only_object(queries: &[(GroupId, Query)]) -> Option<ObjectId> {
-    let intersect = |left: Option<ObjectId>, right| left.filter(|_| left == right);
-    let objects = queries.iter().map(|(_, query)| match query {
-        Query::Extents { object, .. } | Query::ListKeys { object, .. } | Query::ListChunks { object, .. } => {
-            Some(*object)
-        }
-        Query::Values(keys) => keys.iter().map(|key| Some(key.object)).reduce(intersect)?,
-        Query::Changes { .. } => None,
-        Query::EpochOnly(object) => *object,
-    });
-    objects.reduce(intersect)?
+/// Returns a query that reads nothing, but waits for the same cross-group commits as `query`.
+fn make_epoch_query(query: &Query) -> Query {
+    match query {
+        Query::Extents { object, regions } => Query::EpochOfExtents(*object, regions.clone()),
+        Query::Values(keys) => Query::EpochOfValues(keys.clone()),
+        Query::ListKeys { object, .. } | Query::ListChunks { object, .. } => Query::EpochOnly(Some(*object)),
+        Query::Changes { .. } => Query::EpochOnly(None),
+        Query::EpochOnly(_) | Query::EpochOfExtents(..) | Query::EpochOfValues(_) => query.clone(),
+    }
 }
 
 async fn send_query(

@@ -99,14 +99,14 @@ pub enum QueryScope<'a> {
 impl<'a> QueryScope<'a> {
     pub fn new(query: &'a Query) -> Self {
         match query {
-            Query::Extents { object, regions } => {
+            Query::Extents { object, regions } | Query::EpochOfExtents(object, regions) => {
                 let mut chunks = BTreeMap::<u64, Bounds>::new();
                 for ChunkRegion { chunk, bounds } in regions {
                     chunks.entry(*chunk).or_insert_with(|| bounds.into()).include(&bounds.0);
                 }
                 Self::Regions(*object, chunks)
             }
-            Query::Values(keys) => Self::Keys(keys.iter().collect()),
+            Query::Values(keys) | Query::EpochOfValues(keys) => Self::Keys(keys.iter().collect()),
             Query::ListKeys { object, dkey_prefix, .. } => Self::DkeyPrefix(*object, dkey_prefix),
             Query::ListChunks { object, .. } => Self::Chunks(*object),
             Query::EpochOnly(Some(object)) => Self::Object(*object),

@@ -64,6 +64,10 @@ pub enum Query {
     /// Reads nothing, but gets the epoch that a read of all of an object, or of the container, would get. Answered by
     /// [`QueryResult::Empty`].
     EpochOnly(Option<ObjectId>),
+    /// Like `EpochOnly`, for these boxes of an array.
+    EpochOfExtents(ObjectId, Vec<ChunkRegion>),
+    /// Like `EpochOnly`, for these values.
+    EpochOfValues(Vec<ValueKey>),
 }
 
 /// A part of an extent that no later write or punch hides.

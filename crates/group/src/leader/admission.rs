@@ -68,7 +68,7 @@ impl Leader {
         // Deletions and values without a stripe add no bytes, so no quota refuses them.
         let inline_bytes: usize = update.iter_inline_stripes().map(|stripe| stripe.payload.len()).sum();
         let byte_count = sum_stored_bytes(update.get_stripes().iter().map(|stripe| stripe.shape)) + inline_bytes as u64;
-        self.charge_quota(update.get_container(), byte_count, context)
+        self.charge_quota(id, update.get_container(), byte_count, context)
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {

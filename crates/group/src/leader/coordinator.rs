@@ -81,6 +81,11 @@ impl Coordinator {
         self.pending_decisions.remove(&id);
     }
 
+    /// Returns whether participants may still hold parts of the commit as intents.
+    pub fn is_unresolved(&self, id: CommitId) -> bool {
+        self.is_attempt_active(id) || self.resolutions.contains_key(&id)
+    }
+
     fn is_attempt_active(&self, id: CommitId) -> bool {
         self.preparations.contains_key(&id) || self.pending_decisions.contains_key(&id)
     }

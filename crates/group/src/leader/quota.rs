@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochstore_protocol::{CatalogVersion, ContainerId, Error, Quota, Result, StripeShape, UsageReport};
+use epochstore_protocol::{CatalogVersion, CommitId, ContainerId, Error, Quota, Result, StripeShape, UsageReport};
 
 use super::Leader;
 use crate::context::Context;
@@ -29,6 +29,8 @@ pub(super) struct QuotaAccount {
     reported_bytes: Option<u64>,
     /// The bytes of the commits that were admitted since that report, applied or not.
     admitted_bytes: u64,
+    /// The bytes of the admitted commits that may be unresolved. No report includes those.
+    unresolved_commits: BTreeMap<CommitId, u64>,
     /// The unanswered report, and the part of `admitted_bytes` that precedes it.
     pending_report: Option<(UsageReport, u64)>,
     report_time: Duration,
@@ -62,22 +64,31 @@ impl Leader {
     /// Counts a commit of `byte_count` bytes against the group's share, or fails until the next report is answered.
     pub(super) fn charge_quota(
         &mut self,
+        id: CommitId,
         container: ContainerId,
         byte_count: u64,
         context: &mut Context,
     ) -> Result<()> {
         let Some(&quota) = context.catalog.quotas.get(&container).filter(|_| byte_count > 0) else { return Ok(()) };
         let mut result = self.check_quota(container, byte_count, context);
+        if let Some(account) = self.quota_accounts.get_mut(&container) {
+            account
+                .unresolved_commits
+                .retain(|&other_id, _| other_id != id && self.coordinator.is_unresolved(other_id));
+        }
         let (group, (stored_bytes, account)) = (self.group, self.get_account(container, quota));
         let applied_bytes = stored_bytes.saturating_sub(account.reported_bytes.unwrap_or(stored_bytes));
-        let unreported_bytes = account.admitted_bytes.max(applied_bytes);
+        let unreported_bytes = account.admitted_bytes.max(applied_bytes).max(account.unresolved_commits.values().sum());
         if result.is_ok() && unreported_bytes > compute_share(quota, context) {
             context.count_rare_event("commit waited for a usage report");
             let reason =
                 format!("container {container} is close to its quota, and the pool service must count its usage");
             (result, account.has_waiting_commit) = (Err(Error::GroupNotReady { group, reason }), true);
         }
-        account.admitted_bytes += if result.is_ok() { byte_count } else { 0 };
+        if result.is_ok() {
+            account.admitted_bytes += byte_count;
+            account.unresolved_commits.insert(id, byte_count);
+        }
         if self.report_usage(container, context) {
             self.schedule_usage_check(container, context);
         }
