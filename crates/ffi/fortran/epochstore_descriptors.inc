@@ -1,16 +1,21 @@
 ! Finds and copies the elements of an array by the descriptor that gfortran passes.
 !
-! No address depends on the descriptor's `span`, which `a = reshape(...)` leaves uninitialized. The code that gfortran
-! generates for `select rank` and for bind(c) arguments does use it. See journal/bug-fortran-descriptors.md.
+! Only a pointer's addresses depend on `span`, which `a = reshape(...)` leaves uninitialized. The code that gfortran
+! generates for `select rank` and for bind(c) arguments always uses it. See journal/bug-fortran-descriptors.md.
 
 module epochstore_descriptors
   use, intrinsic :: iso_c_binding
   use epochstore_bindings, only: c_memcpy
   implicit none
   private
-  public :: has_assumed_size, has_unknown_layout
+  public :: has_assumed_size, has_unknown_layout, get_shape
+
+  ! The attribute of an actual argument, as far as the generic interface reveals it.
+  integer, parameter, public :: NO_ATTRIBUTE = 0, POINTER_ATTRIBUTE = 1, ALLOCATABLE_ATTRIBUTE = 2
+  ! The actual argument may have an assumed size.
+  integer, parameter, public :: UNKNOWN_ATTRIBUTE = 3
 #ifdef __GFORTRAN__
-  public :: descriptor_t, get_descriptor, needs_packing, pack_array, unpack_elements
+  public :: descriptor_t, get_descriptor, get_descriptor_with_span, needs_packing, pack_array, unpack_elements
 
   type, bind(c) :: dimension_t
     ! In elements.
@@ -67,7 +72,7 @@ contains
 #ifdef __GFORTRAN__
     integer(c_int64_t), parameter :: STRUCTURE_BYTES_LIMIT = 2_c_int64_t**40
     type(descriptor_t) :: descriptor
-    descriptor = get_descriptor(values)
+    descriptor = get_descriptor_with_span(values)
     has_unknown_layout = rank(values) > 0 .and. all(get_extent(descriptor%dimensions) > 0) .and. &
                          descriptor%span > descriptor%element_bytes .and. descriptor%span < STRUCTURE_BYTES_LIMIT
 #else
@@ -75,8 +80,32 @@ contains
 #endif
   end function
 
+  function get_shape(values, attribute) result(extents)
+    type(*), intent(in) :: values(..)
+    integer, intent(in) :: attribute
+    integer(c_int64_t), allocatable :: extents(:)
+    allocate (extents(rank(values)))
+    extents(:) = max(shape(values, c_int64_t), 0_c_int64_t)
+    if (attribute == UNKNOWN_ATTRIBUTE) return
 #ifdef __GFORTRAN__
+    ! `shape` takes a last upper bound of -1 for an assumed size.
+    block
+      type(descriptor_t) :: descriptor
+      descriptor = get_descriptor(values)
+      extents(:) = get_extent(descriptor%dimensions(:rank(values)))
+    end block
+#endif
+  end function
+
+#ifdef __GFORTRAN__
+  ! Returns the descriptor with a `span` of 0, which stands for the element size.
   type(descriptor_t) function get_descriptor(values) result(descriptor)
+    type(*), intent(in), target :: values(..)
+    descriptor = get_descriptor_with_span(values)
+    descriptor%span = 0
+  end function
+
+  type(descriptor_t) function get_descriptor_with_span(values) result(descriptor)
     type(*), intent(in), target :: values(..)
     ! `volatile` keeps the optimizer from comparing the interface with that of memcpy.
     type(c_funptr), volatile :: function_address
@@ -118,6 +147,7 @@ contains
     type(descriptor_t), intent(in) :: descriptor
     integer :: axis
     element_count = 1
+    if (descriptor%span > descriptor%element_bytes) return
     do axis = 1, descriptor%rank
       if (get_extent(descriptor%dimensions(axis)) > 1 .and. descriptor%dimensions(axis)%stride /= element_count) return
       element_count = element_count * get_extent(descriptor%dimensions(axis))
@@ -143,7 +173,8 @@ contains
         quotient = quotient / extents(axis)
       end do
       length = min(run_length - mod(offset, run_length), end_offset - offset)
-      array_address = transfer(descriptor%address, array_address) + array_offset * descriptor%element_bytes
+      array_address = transfer(descriptor%address, array_address) + &
+                      array_offset * max(descriptor%span, descriptor%element_bytes)
       buffer_address = transfer(buffer, buffer_address) + offset * descriptor%element_bytes
       if (is_packing) then
         call copy_bytes(array_address, buffer_address, length * descriptor%element_bytes)

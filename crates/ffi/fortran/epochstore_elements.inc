@@ -112,6 +112,7 @@
     integer(c_ptrdiff_t), allocatable :: offsets(:)
     integer(c_ptrdiff_t) :: run_length, run_index
     descriptor = get_descriptor(values)
+    if (request%is_pointer) descriptor = get_descriptor_with_span(values)
     descriptor%element_bytes = storage_size(values, c_size_t) / 8
     if (needs_packing(descriptor) .or. request%element_count == 0 .or. rank(values) == 0) then
       allocate (packed(request%element_count))

@@ -10,7 +10,7 @@
 #else
 #define BEGIN_GENERIC(generic)
 #define END_GENERIC(generic)
-#define IMPORT_NAMES use, intrinsic :: iso_c_binding; use TRANSFER_MODULE
+#define IMPORT_NAMES use, intrinsic :: iso_c_binding; use TRANSFER_MODULE, attribute => ACTUAL_ATTRIBUTE
 #define STATEMENT(text) text
 #endif
 
@@ -43,6 +43,19 @@
 #include "epochstore_specifics.inc"
 #define RANK_NUMBER 8
 #define RANK_SHAPE (:, :, :, :, :, :, :, :)
+#include "epochstore_specifics.inc"
+
+! gfortran selects the last matching procedure, so these receive whole pointers and whole allocatable arrays.
+#undef MEMORY_START_TYPE
+#define MEMORY_START_TYPE type(*), dimension(..)
+#define VALUES_ATTRIBUTE POINTER_ATTRIBUTE
+#define IS_POINTER
+#define RANK_NUMBER pointer
+#define RANK_SHAPE (..)
+#include "epochstore_specifics.inc"
+#define VALUES_ATTRIBUTE ALLOCATABLE_ATTRIBUTE
+#define RANK_NUMBER allocatable
+#define RANK_SHAPE (..)
 #include "epochstore_specifics.inc"
 #else
 #define MEMORY_START_TYPE type(*), dimension(..)

@@ -29,9 +29,20 @@ module epochstore_requests
     type(extents_t) :: extents
     type(attribute_t) :: attribute
     type(arena_t) :: arena
+    ! Whether the values are a whole pointer, whose descriptor has a valid `span`.
+    logical :: is_pointer = .false.
   end type
 
 contains
+
+  ! Returns the invalid handle 0 for an array.
+  integer(epochstore_handle) function read_handle(argument) result(handle)
+    integer(epochstore_handle), intent(in) :: argument(..)
+    handle = 0
+    select rank (argument)
+    rank (0); handle = argument
+    end select
+  end function
 
   ! `finish_request` frees the result. For extents, `start` and `count` have one column per box.
   function create_request(kind, checkpoint, name, array_shape, start, count, stride, memory_start, variable, &
@@ -153,6 +164,9 @@ contains
     if (request%code /= EPOCHSTORE_OK) return
     request%extents = extents_t(size(starts, 1, c_int), max(size(starts, 2, c_size_t), 0_c_size_t), stored_starts, &
                                 c_null_ptr)
+#ifdef HAS_SECTION_SPAN
+    call check_layout('starts', starts, request%code)
+#endif
     if (.not. present(counts)) return
     call check_layout('counts', counts, request%code)
     request%extents%counts = store_columns('counts', counts, 0)
@@ -183,7 +197,7 @@ contains
   subroutine epochstore_create_decomposition(run, shape, decomposition, starts, counts, status)
     integer(epochstore_handle), intent(in) :: run
     type(*), intent(in) :: shape(..)
-    type(*), intent(in) PACKED_BY_CALLER :: starts(..)
+    type(*), intent(in) PACKED_MATRIX :: starts(..)
     integer(epochstore_handle), intent(out) :: decomposition
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status

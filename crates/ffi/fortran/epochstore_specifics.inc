@@ -1,13 +1,45 @@
-! The template of the external procedures for one element type and one rank: with IS_INTERFACE their interfaces, and
-! otherwise their definitions.
+! The template of the external procedures for one element type and one form of `values`: with IS_INTERFACE their
+! interfaces, and otherwise their definitions.
 !
-! `values` is `contiguous` in the interface, because only then does gfortran pass every pointer correctly. It is not in
-! the definition, because gfortran does not pack an `associate` name. See journal/bug-fortran-descriptors.md.
+! `values` has a rank and attributes only in the interface, so the definition receives the caller's descriptor
+! unchanged. See journal/bug-fortran-descriptors.md.
 
-#if defined(IS_INTERFACE) && RANK_NUMBER > 0
-#define VALUES_TYPE ELEMENT PACKED_BY_CALLER
+#if defined(IS_INTERFACE) || RANK_NUMBER == 0
+#define VALUES_SHAPE RANK_SHAPE
 #else
-#define VALUES_TYPE ELEMENT
+#define VALUES_SHAPE (..)
+#endif
+
+#if !defined(IS_INTERFACE) || RANK_NUMBER == 0 && !defined(VALUES_ATTRIBUTE)
+#define INPUT_TYPE ELEMENT, intent(in)
+#define OUTPUT_TYPE ELEMENT, intent(inout)
+#elif defined(IS_POINTER)
+! With `intent(in)` it would also match a target, and with `intent(inout)` no function result.
+#define INPUT_TYPE ELEMENT, pointer
+#define OUTPUT_TYPE ELEMENT, pointer
+#elif defined(VALUES_ATTRIBUTE)
+#define INPUT_TYPE ELEMENT, allocatable, intent(in)
+#define OUTPUT_TYPE ELEMENT, allocatable, intent(inout)
+#elif RANK_NUMBER == 2
+#define INPUT_TYPE ELEMENT PACKED_MATRIX, intent(in)
+#define OUTPUT_TYPE ELEMENT PACKED_SECTION, intent(inout)
+#else
+#define INPUT_TYPE ELEMENT PACKED_SECTION, intent(in)
+#define OUTPUT_TYPE ELEMENT PACKED_SECTION, intent(inout)
+#endif
+
+! A pointer also matches the procedure of its rank. gfortran accepts both in one generic interface only because
+! `checkpoint` has an assumed rank in one, and an assumed type in the other.
+#ifdef VALUES_ATTRIBUTE
+#define ACTUAL_ATTRIBUTE VALUES_ATTRIBUTE
+#define HANDLE_TYPE integer(epochstore_handle), dimension(..)
+#else
+#define ACTUAL_ATTRIBUTE NO_ATTRIBUTE
+#if defined(IS_INTERFACE) && defined(__GFORTRAN__)
+#define HANDLE_TYPE type(*)
+#else
+#define HANDLE_TYPE integer(epochstore_handle)
+#endif
 #endif
 #define SPECIFIC(generic) JOIN_NAMES(JOIN_NAMES(generic,TYPE_NAME),RANK_NUMBER)
 
@@ -15,12 +47,12 @@ BEGIN_GENERIC(epochstore_put)
   subroutine SPECIFIC(epochstore_put)(checkpoint, name, values, SELECTION_ARGUMENTS, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint
+    HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(in) :: values RANK_SHAPE
+    INPUT_TYPE :: values VALUES_SHAPE
     type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
     integer, intent(out), optional :: status
-    STATEMENT(call write_array(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS))
+    STATEMENT(call write_array(SELECTION_REQUEST, attribute, checkpoint, name, values, status, SELECTION_ARGUMENTS))
   end subroutine
 END_GENERIC(epochstore_put)
 
@@ -28,20 +60,20 @@ BEGIN_GENERIC(epochstore_get)
   subroutine SPECIFIC(epochstore_get)(checkpoint, name, values, SELECTION_ARGUMENTS, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint
+    HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(inout) :: values RANK_SHAPE
+    OUTPUT_TYPE :: values VALUES_SHAPE
     type(*), dimension(..), intent(in), optional :: start, count, stride
 #ifndef IS_TEXT
     MEMORY_START_TYPE, intent(in), optional :: memory_start
 #endif
     integer, intent(out), optional :: status
-#if defined(__GFORTRAN__) && !defined(IS_TEXT)
+#if defined(__GFORTRAN__) && !defined(IS_TEXT) && !defined(VALUES_ATTRIBUTE)
     ! This is never true, and avoids a warning about an unused argument.
     STATEMENT(if (present(memory_start)) error stop)
-    STATEMENT(call read_array(SELECTION_REQUEST, checkpoint, name, values, status, start, count, stride))
+    STATEMENT(call read_array(SELECTION_REQUEST, attribute, checkpoint, name, values, status, start, count, stride))
 #else
-    STATEMENT(call read_array(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS))
+    STATEMENT(call read_array(SELECTION_REQUEST, attribute, checkpoint, name, values, status, SELECTION_ARGUMENTS))
 #endif
   end subroutine
 END_GENERIC(epochstore_get)
@@ -50,12 +82,12 @@ BEGIN_GENERIC(epochstore_set_attribute)
   subroutine SPECIFIC(epochstore_set_attribute)(checkpoint, name, values, variable, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint
+    HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(in) :: values RANK_SHAPE
+    INPUT_TYPE :: values VALUES_SHAPE
     character(*), intent(in), optional :: variable
     integer, intent(out), optional :: status
-    STATEMENT(call write_array(ATTRIBUTE_REQUEST, checkpoint, name, values, status, variable=variable))
+    STATEMENT(call write_array(ATTRIBUTE_REQUEST, attribute, checkpoint, name, values, status, variable=variable))
   end subroutine
 END_GENERIC(epochstore_set_attribute)
 
@@ -63,12 +95,12 @@ BEGIN_GENERIC(epochstore_get_attribute)
   subroutine SPECIFIC(epochstore_get_attribute)(checkpoint, name, values, variable, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint
+    HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(inout) :: values RANK_SHAPE
+    OUTPUT_TYPE :: values VALUES_SHAPE
     character(*), intent(in), optional :: variable
     integer, intent(out), optional :: status
-    STATEMENT(call read_array(ATTRIBUTE_REQUEST, checkpoint, name, values, status, variable=variable))
+    STATEMENT(call read_array(ATTRIBUTE_REQUEST, attribute, checkpoint, name, values, status, variable=variable))
   end subroutine
 END_GENERIC(epochstore_get_attribute)
 
@@ -77,12 +109,12 @@ BEGIN_GENERIC(epochstore_put_zero_copy)
   subroutine SPECIFIC(epochstore_put_zero_copy)(checkpoint, name, values, start, count, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint
+    HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(in) :: values RANK_SHAPE
+    INPUT_TYPE :: values VALUES_SHAPE
     type(*), intent(in), optional :: start(..), count(..)
     integer, intent(out), optional :: status
-    STATEMENT(call write_array(ZERO_COPY_REQUEST, checkpoint, name, values, status, start, count))
+    STATEMENT(call write_array(ZERO_COPY_REQUEST, attribute, checkpoint, name, values, status, start, count))
   end subroutine
 END_GENERIC(epochstore_put_zero_copy)
 
@@ -90,13 +122,13 @@ BEGIN_GENERIC(epochstore_put_extents)
   subroutine SPECIFIC(epochstore_put_extents)(checkpoint, name, values, starts, counts, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint
+    HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(in) :: values RANK_SHAPE
-    type(*), intent(in) PACKED_BY_CALLER :: starts(..)
+    INPUT_TYPE :: values VALUES_SHAPE
+    type(*), intent(in) PACKED_MATRIX :: starts(..)
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status
-    STATEMENT(call write_array(EXTENTS_REQUEST, checkpoint, name, values, status, starts, counts))
+    STATEMENT(call write_array(EXTENTS_REQUEST, attribute, checkpoint, name, values, status, starts, counts))
   end subroutine
 END_GENERIC(epochstore_put_extents)
 
@@ -104,13 +136,13 @@ BEGIN_GENERIC(epochstore_get_extents)
   subroutine SPECIFIC(epochstore_get_extents)(checkpoint, name, values, starts, counts, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint
+    HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(inout) :: values RANK_SHAPE
-    type(*), intent(in) PACKED_BY_CALLER :: starts(..)
+    OUTPUT_TYPE :: values VALUES_SHAPE
+    type(*), intent(in) PACKED_MATRIX :: starts(..)
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status
-    STATEMENT(call read_array(EXTENTS_REQUEST, checkpoint, name, values, status, starts, counts))
+    STATEMENT(call read_array(EXTENTS_REQUEST, attribute, checkpoint, name, values, status, starts, counts))
   end subroutine
 END_GENERIC(epochstore_get_extents)
 
@@ -118,11 +150,12 @@ BEGIN_GENERIC(epochstore_put_decomposed)
   subroutine SPECIFIC(epochstore_put_decomposed)(checkpoint, name, values, decomposition, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint, decomposition
+    HANDLE_TYPE, intent(in) :: checkpoint
+    integer(epochstore_handle), intent(in) :: decomposition
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(in) :: values RANK_SHAPE
+    INPUT_TYPE :: values VALUES_SHAPE
     integer, intent(out), optional :: status
-    STATEMENT(call write_array(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition))
+    STATEMENT(call write_array(DECOMPOSED_REQUEST, attribute, checkpoint, name, values, status, decomposition=decomposition))
   end subroutine
 END_GENERIC(epochstore_put_decomposed)
 
@@ -130,16 +163,23 @@ BEGIN_GENERIC(epochstore_get_decomposed)
   subroutine SPECIFIC(epochstore_get_decomposed)(checkpoint, name, values, decomposition, status)
     IMPORT_NAMES
     implicit none
-    integer(epochstore_handle), intent(in) :: checkpoint, decomposition
+    HANDLE_TYPE, intent(in) :: checkpoint
+    integer(epochstore_handle), intent(in) :: decomposition
     character(*), intent(in) :: name
-    VALUES_TYPE, intent(inout) :: values RANK_SHAPE
+    OUTPUT_TYPE :: values VALUES_SHAPE
     integer, intent(out), optional :: status
-    STATEMENT(call read_array(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition))
+    STATEMENT(call read_array(DECOMPOSED_REQUEST, attribute, checkpoint, name, values, status, decomposition=decomposition))
   end subroutine
 END_GENERIC(epochstore_get_decomposed)
 #endif
 
-#undef VALUES_TYPE
+#undef VALUES_SHAPE
+#undef INPUT_TYPE
+#undef OUTPUT_TYPE
+#undef HANDLE_TYPE
+#undef VALUES_ATTRIBUTE
+#undef ACTUAL_ATTRIBUTE
+#undef IS_POINTER
 #undef SPECIFIC
 #undef RANK_NUMBER
 #undef RANK_SHAPE

@@ -2,7 +2,7 @@
 
 #if defined(__GFORTRAN__) && !defined(IS_TEXT)
   subroutine get_box_int32(checkpoint, name, values, SELECTION_ARGUMENTS, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
+    type(*), intent(in), target :: checkpoint
     character(*), intent(in) :: name
     ELEMENT, intent(inout) :: values(..)
     type(*), dimension(..), intent(in), optional :: start, count, stride
@@ -12,7 +12,7 @@
   end subroutine
 
   subroutine get_box_int64(checkpoint, name, values, SELECTION_ARGUMENTS, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
+    type(*), intent(in), target :: checkpoint
     character(*), intent(in) :: name
     ELEMENT, intent(inout) :: values(..)
     type(*), dimension(..), intent(in), optional :: start, count, stride
@@ -24,7 +24,7 @@
   ! A get with `memory_start`. `values` is not `contiguous`, because the caller would copy all of it back, over the
   ! elements of other threads.
   subroutine get_box(checkpoint, name, values, SELECTION_ARGUMENTS, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
+    type(*), intent(in), target :: checkpoint
     character(*), intent(in) :: name
     ELEMENT, intent(inout) :: values(..)
     type(*), dimension(..), intent(in), optional :: start, count, stride
@@ -33,6 +33,8 @@
     type(descriptor_t) :: descriptor
     integer(c_int) :: code
     logical :: has_memory_start
+    integer(epochstore_handle), pointer :: handle
+    call c_f_pointer(c_loc(checkpoint), handle)
     ! An absent optional argument of the caller has a null address.
     descriptor = get_descriptor(memory_start)
     has_memory_start = c_associated(descriptor%address)
@@ -44,9 +46,9 @@
     if (code /= EPOCHSTORE_OK) then
       call report_status(code, status)
     else if (has_memory_start) then
-      call read_array(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS)
+      call read_array(SELECTION_REQUEST, UNKNOWN_ATTRIBUTE, handle, name, values, status, SELECTION_ARGUMENTS)
     else
-      call read_array(SELECTION_REQUEST, checkpoint, name, values, status, start, count, stride)
+      call read_array(SELECTION_REQUEST, UNKNOWN_ATTRIBUTE, handle, name, values, status, start, count, stride)
     end if
   end subroutine
 #endif
@@ -60,8 +62,8 @@
     type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
     integer, intent(out), optional :: status
     if (.not. check_allocation(allocated(values), status)) return
-    call read_array(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS, &
-                    caller_address=c_loc(values))
+    call read_array(SELECTION_REQUEST, ALLOCATABLE_ATTRIBUTE, checkpoint, name, values, status, &
+                    SELECTION_ARGUMENTS, caller_address=c_loc(values))
   end subroutine
 
   subroutine start_get_decomposed(checkpoint, name, values, decomposition, status)
@@ -71,14 +73,15 @@
     integer(epochstore_handle), intent(in) :: decomposition
     integer, intent(out), optional :: status
     if (.not. check_allocation(allocated(values), status)) return
-    call read_array(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition, &
-                    caller_address=c_loc(values))
+    call read_array(DECOMPOSED_REQUEST, ALLOCATABLE_ATTRIBUTE, checkpoint, name, values, status, &
+                    decomposition=decomposition, caller_address=c_loc(values))
   end subroutine
 #endif
 
-  subroutine write_array(kind, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, decomposition)
-    integer, intent(in) :: kind
-    integer(epochstore_handle), intent(in) :: checkpoint
+  subroutine write_array(kind, attribute, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, &
+                         decomposition)
+    integer, intent(in) :: kind, attribute
+    integer(epochstore_handle), intent(in) :: checkpoint(..)
     character(*), intent(in) :: name
     ELEMENT, intent(in) :: values(..)
     integer, intent(out), optional :: status
@@ -86,16 +89,20 @@
     character(*), intent(in), optional :: variable
     integer(epochstore_handle), intent(in), optional :: decomposition
     type(request_t), pointer :: request
-    request => create_request(kind, checkpoint, name, max(shape(values, c_int64_t), 0_c_int64_t), &
+    request => create_request(kind, read_handle(checkpoint), name, get_shape(values, attribute), &
                               SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition)
+    request%is_pointer = attribute == POINTER_ATTRIBUTE
+#ifdef HAS_SECTION_SPAN
+    if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
+#endif
     if (request%code == EPOCHSTORE_OK) call write_any_rank(request, values)
     call finish_request(request, status)
   end subroutine
 
-  subroutine read_array(kind, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, &
+  subroutine read_array(kind, attribute, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, &
                         decomposition, caller_address)
-    integer, intent(in) :: kind
-    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(in) :: kind, attribute
+    integer(epochstore_handle), intent(in) :: checkpoint(..)
     character(*), intent(in) :: name
     ELEMENT, intent(inout) :: values(..)
     integer, intent(out), optional :: status
@@ -104,9 +111,13 @@
     integer(epochstore_handle), intent(in), optional :: decomposition
     type(c_ptr), intent(in), optional :: caller_address
     type(request_t), pointer :: request
-    request => create_request(kind, checkpoint, name, max(shape(values, c_int64_t), 0_c_int64_t), &
+    request => create_request(kind, read_handle(checkpoint), name, get_shape(values, attribute), &
                               SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition, &
                               caller_address=caller_address)
+    request%is_pointer = attribute == POINTER_ATTRIBUTE
+#ifdef HAS_SECTION_SPAN
+    if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
+#endif
     if (request%code == EPOCHSTORE_OK) call read_any_rank(request, values)
     call finish_request(request, status)
   end subroutine

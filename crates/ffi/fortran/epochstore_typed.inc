@@ -13,7 +13,8 @@ module TRANSFER_MODULE
   use epochstore_requests
   implicit none
   private
-  public :: epochstore_handle, absent_argument_t, write_array, read_array
+  public :: epochstore_handle, absent_argument_t, write_array, read_array, read_handle
+  public :: NO_ATTRIBUTE, POINTER_ATTRIBUTE, ALLOCATABLE_ATTRIBUTE
   public :: SELECTION_REQUEST, ZERO_COPY_REQUEST, EXTENTS_REQUEST, ATTRIBUTE_REQUEST, DECOMPOSED_REQUEST
 #ifndef IS_TEXT
   public :: start_get, start_get_decomposed
@@ -37,6 +38,12 @@ module JOIN_NAMES(epochstore_typed,TYPE_NAME)
   private
   public :: epochstore_put, epochstore_get, epochstore_set_attribute, epochstore_get_attribute
 
+#if defined(__GFORTRAN__) && !defined(IS_TEXT)
+  interface epochstore_get
+    module procedure get_box_int32, get_box_int64
+  end interface
+#endif
+
 #include "epochstore_ranks.inc"
 
 #ifndef IS_TEXT
@@ -48,11 +55,6 @@ module JOIN_NAMES(epochstore_typed,TYPE_NAME)
   interface epochstore_start_get_decomposed
     module procedure start_get_decomposed
   end interface
-#ifdef __GFORTRAN__
-  interface epochstore_get
-    module procedure get_box_int32, get_box_int64
-  end interface
-#endif
 #endif
 end module
 #else

@@ -9,6 +9,7 @@ recursive subroutine fill_stack(word)
 end subroutine
 
 module descriptor_tests
+  use, intrinsic :: iso_fortran_env, only: compiler_version
   use epochstore
   implicit none
   integer(epochstore_handle) :: run, writer, reader = 0
@@ -17,6 +18,7 @@ module descriptor_tests
   type :: cell_t
     integer :: padding = -1, number
   end type
+  type(cell_t), target :: mesh(4, 3)
 
 contains
 
@@ -39,7 +41,7 @@ contains
   end subroutine
 
   subroutine test_assigned_arrays()
-    integer, allocatable :: source(:, :), blocking(:, :), starts(:, :), points(:)
+    integer, allocatable :: source(:, :), blocking(:, :), starts(:, :), points(:), lengths(:)
     integer, allocatable, asynchronous :: started(:, :)
     integer :: start(2)
     source = cshift(grid, 1)
@@ -47,11 +49,14 @@ contains
     started = cshift(grid, 3)
     starts = spread(grid(:3, 1), 1, 2)
     points = maxval(grid, 1)
+    lengths = shape(source)
     start = 1
     call begin_checkpoint()
     call epochstore_put(writer, 'grid', source, start, shape(source))
     call commit_and_reopen()
     call epochstore_get(reader, 'grid', blocking, [start(1), 1])
+    call epochstore_get(reader, 'grid', blocking(:, 2:), [1, 2])
+    call epochstore_get(reader, 'grid', blocking, start, lengths, memory_start=start)
     call epochstore_get_extents(reader, 'grid', points, starts)
     call epochstore_start_get(reader, 'grid', started)
     call epochstore_wait_for_gets(reader)
@@ -62,12 +67,79 @@ contains
   subroutine test_component_pointer(numbers)
     integer, pointer :: numbers(:)
     call begin_checkpoint()
-    call epochstore_put(writer, 'grid', numbers(3:6), start=[1, 1])
+    call epochstore_put(writer, 'grid', numbers(3:6), start=[1, 1], status=status)
     call commit_and_reopen()
+    if (compiler_version() < 'GCC version 13') then
+      call check_refusal('no reliable layout for values')
+      return
+    end if
     call epochstore_get(reader, 'grid', numbers(2:5), start=[1, 1])
     call epochstore_get(reader, 'grid', numbers(2:5), [1, 2], memory_start=[1, 1], status=status)
     call check_refusal('no reliable layout for values')
     if (any(numbers /= [1, 3, 4, 5, 6, 6])) error stop 'wrong values in a section of a component pointer'
+  end subroutine
+
+  subroutine check_grid(expected)
+    integer, intent(in) :: expected(4, 3)
+    integer :: actual(4, 3)
+    call commit_and_reopen()
+    call epochstore_get(reader, 'grid', actual)
+    if (any(actual /= expected)) error stop 'grid differs from expected'
+  end subroutine
+
+  subroutine test_transposed_expressions()
+    integer :: matrix(3, 4), points(2)
+    matrix = transpose(grid)
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid', transpose(matrix) * 2)
+    call check_grid(grid * 2)
+    call epochstore_get_extents(reader, 'grid', points, transpose(grid(:2, :2) / 3) + 1)
+    if (any(points /= [10, 18])) error stop 'wrong values for transposed starts'
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid', transpose(cshift(matrix, 1)))
+    call check_grid(cshift(grid, 1, 2))
+  end subroutine
+
+  function get_numbers() result(numbers)
+    integer, pointer :: numbers(:, :)
+    numbers => mesh%number
+  end function
+
+  function get_corner() result(number)
+    integer, pointer :: number
+    number => mesh(4, 3)%number
+  end function
+
+  subroutine test_function_pointers()
+    mesh%number = grid
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid', get_numbers())
+    call epochstore_set_attribute(writer, 'corner', get_corner())
+    call check_grid(grid)
+    mesh%number = 0
+    call epochstore_get(reader, 'grid', get_numbers(), [1, 2], [4, 1], memory_start=[1, 2])
+    call epochstore_get_attribute(reader, 'corner', get_corner())
+    if (any([mesh%number] /= [0, 0, 0, 0, 5, 6, 7, 8, 0, 0, 0, 12])) error stop 'wrong box in a function result'
+    call epochstore_get(reader, 'grid', get_numbers())
+    if (any(mesh%number /= grid) .or. any(mesh%padding /= -1)) error stop 'wrong values in a function result'
+  end subroutine
+
+  ! A last upper bound of -1 also marks an assumed size.
+  subroutine test_negative_bounds()
+    integer, allocatable, target :: field(:, :)
+    integer, pointer :: view(:, :)
+    allocate (field(4, -3:-1), source=grid)
+    view => field
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid', field)
+    call check_grid(grid)
+    field = 0
+    call epochstore_get(reader, 'grid', view)
+    if (any(field /= grid)) error stop 'wrong values in a pointer with negative bounds'
+    field = 0
+    call epochstore_start_get(reader, 'grid', field)
+    call epochstore_wait_for_gets(reader)
+    if (any(field /= grid)) error stop 'wrong values in an array with negative bounds'
   end subroutine
 
   subroutine test_empty_sections(upper_bound, assumed_size)
@@ -145,4 +217,7 @@ program descriptors
   call fill_stack(16_int64)
   call test_optional_arguments()
   call test_names()
+  call test_transposed_expressions()
+  call test_function_pointers()
+  call test_negative_bounds()
 end program
