@@ -8,4 +8,7 @@
 `MPI_File_open` refuses a prefixed name that reaches it from PnetCDF without the redirection, although PnetCDF may have removed
 the local file by then. It costs one `dladdr` per open.
 
-**Test.** pnetcdf_symbolic_library_keeps_old_file.
+A second tester showed that these functions recursed without end in a module loaded with `RTLD_LOCAL`: the search for PnetCDF's
+function started at the caller, now this library. It skips the library's own definitions, and then tries every loaded module.
+
+**Tests.** pnetcdf_symbolic_library_keeps_old_file, pnetcdf_fortran_plugin_crashes.

@@ -10,7 +10,7 @@ enum { FILE_COUNT_MAX = 16384, FIRST_FORTRAN_HANDLE = 1 << 30 };
 
 static pool_file files[FILE_COUNT_MAX];
 // The entries from this index on have never been used.
-static size_t used_count;
+static _Atomic size_t used_count;
 static pthread_mutex_t table_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 int register_file(const pool_file *contents, pool_file **file) {
@@ -33,6 +33,10 @@ void unregister_file(pool_file *file) {
     pthread_mutex_lock(&table_mutex);
     *file = (pool_file){0};
     pthread_mutex_unlock(&table_mutex);
+}
+
+const pool_file *get_table_entry(size_t index) {
+    return index < used_count ? &files[index] : NULL;
 }
 
 pool_file *find_pool_file(MPI_File handle) {

@@ -36,7 +36,7 @@ typedef struct pool_file {
     LIST_ENTRY(pool_file) list_entry;
     // A circular list of this process's handles of the same file.
     struct pool_file *next_handle;
-    queue_state queue;
+    _Atomic queue_state queue;
     // Contains the collective writes that any rank may have queued. It is the same on every rank.
     byte_range collective_range;
     // Contains those of this rank.
@@ -47,6 +47,8 @@ typedef struct pool_file {
     epochstore_handle file_system;
     // The path in `file_system`.
     char *path;
+    // As a mount shows it, or 0 if it is unknown.
+    uint64_t inode_number;
     // On rank 0, the absolute path of the symbolic link that MPI_MODE_DELETE_ON_CLOSE removes, or NULL.
     char *link_path;
     // The attached handle, for all transfers.
@@ -66,6 +68,9 @@ typedef struct pool_file {
 // Copies `contents` into a free entry.
 int register_file(const pool_file *contents, pool_file **file);
 void unregister_file(pool_file *file);
+
+// Returns the entry `index`, which may be free, or NULL after the last one.
+const pool_file *get_table_entry(size_t index);
 
 // Returns NULL for a handle of the MPI library.
 pool_file *find_pool_file(MPI_File handle);

@@ -1,5 +1,6 @@
 #include "location.h"
 
+#include <fcntl.h>
 #include <libgen.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -129,14 +130,28 @@ static int match_mount(const char *line, const char *path, dev_t device, file_lo
     return report_error(MPI_ERR_BAD_FILE, "the path of \"%s\" in its container is too long", path);
 }
 
+// Returns the ID of the visible mount of `name`, or of the parent of its canonical `path` if it is missing, or -1.
+static int get_mount_id(const char *name, const char *path) {
+    int descriptor = open(name, O_PATH | O_CLOEXEC), mount_id = -1;
+    if (descriptor < 0) descriptor = open(dirname(strdupa(path)), O_PATH | O_CLOEXEC);
+    if (descriptor < 0) return -1;
+    char text[64];
+    snprintf(text, sizeof text, "/proc/self/fdinfo/%d", descriptor);
+    FILE *fields = fopen(text, "re");
+    while (fields && fgets(text, sizeof text, fields)) sscanf(text, "mnt_id: %d", &mount_id);
+    if (fields) fclose(fields);
+    close(descriptor);
+    return mount_id;
+}
+
 // Fills `location` if `name` is under a mount. `status` describes it, or its parent if it does not exist.
 static int find_mount(const char *name, struct stat *status, file_location *location) {
     char *path = name ? canonicalize_name(name, status, 0) : NULL, *line = NULL;
     FILE *mounts = path ? fopen("/proc/self/mountinfo", "re") : NULL;
     size_t capacity = 0;
-    int error = MPI_SUCCESS;
+    int error = MPI_SUCCESS, mount_id = path ? get_mount_id(name, path) : -1;
     while (mounts && location->kind == LOCATION_NATIVE && getline(&line, &capacity, mounts) > 0) {
-        error = match_mount(line, path, status->st_dev, location);
+        if (mount_id < 0 || atoi(line) == mount_id) error = match_mount(line, path, status->st_dev, location);
     }
     if (mounts) fclose(mounts);
     free(line);

@@ -18,6 +18,7 @@ typedef struct {
     file_location location;
     // 0 unless the access mode appends.
     uint64_t size;
+    uint64_t inode_number;
     size_t export_length;
     char export[4096];
 } open_result;
@@ -55,6 +56,8 @@ static int open_and_export(pool_file *file, const char *name, open_result *resul
     }
     const char *path = result->location.path;
     RETURN_IF_ERROR(convert_error(epochstore_open_file(file->file_system, path, flags, 0, &file->exporter)));
+    // A failure leaves the number 0.
+    if (is_writable(file)) epochstore_get_inode_number(file->file_system, path, &result->inode_number);
     if (mode & MPI_MODE_APPEND) {
         RETURN_IF_ERROR(convert_error(epochstore_get_file_size(file->exporter, &result->size)));
     }
@@ -69,6 +72,7 @@ static int attach_file(pool_file *file, const open_result *result) {
     }
     RETURN_IF_ERROR(convert_error(connect_to_tree(&result->location, 0, &file->file_system)));
     file->path = strcpy(resize_array(NULL, strlen(result->location.path) + 1, 1), result->location.path);
+    file->inode_number = result->inode_number;
     if (file->access_mode & MPI_MODE_APPEND) file->individual_pointer = file->shared_pointer = result->size;
     return convert_error(epochstore_attach_file(file->file_system, result->export, result->export_length, &file->data));
 }

@@ -6,6 +6,7 @@
 #include <sys/param.h>
 
 #include "interpose.h"
+#include "requests.h"
 
 enum { TREE_DEGREE = 16 };
 
@@ -35,6 +36,15 @@ static void clear_queued_flag(void) {
 
 __attribute__((constructor)) static void register_fork_handler(void) {
     pthread_atfork(NULL, NULL, clear_queued_flag);
+}
+
+bool has_queued_writes(uint64_t inode_number) {
+    const pool_file *file;
+    for (size_t index = 0; has_any_queued_writes && (file = get_table_entry(index)); index++) {
+        bool may_match = !inode_number || !file->inode_number || file->inode_number == inode_number;
+        if (may_match && file->queue != QUEUE_EMPTY) return true;
+    }
+    return false;
 }
 
 void track_handle(pool_file *file) {
@@ -111,18 +121,21 @@ void mark_failure_reported(pool_file *file) {
     pthread_mutex_unlock(&order_mutex);
 }
 
+void abort_job(const pool_file *file, int error) {
+    report_error(error, "aborting the job, because a queued write to \"%s\" failed", file->path);
+    // MPI_Abort may call exit(), and the program's exit handlers would wait for the caller's mutex.
+    atexit(exit_immediately);
+    PMPI_Abort(file->communicator, EXIT_FAILURE);
+    exit_immediately();
+}
+
 // The caller holds `order_mutex`, so no other thread can send a message between a failure and the abort.
 static void commit_or_abort(const pool_file *excluded_file) {
     pool_file *file;
     LIST_FOREACH(file, &handles, list_entry) {
         if (file == excluded_file) continue;
         int error = commit_queue(file, QUEUE_COLLECTIVE);
-        if (file->queue == QUEUE_EMPTY) continue;
-        report_error(error, "aborting the job, because a queued write to \"%s\" failed", file->path);
-        // MPI_Abort may call exit(), and the program's exit handlers would wait for `order_mutex`.
-        atexit(exit_immediately);
-        PMPI_Abort(file->communicator, EXIT_FAILURE);
-        exit_immediately();
+        if (file->queue != QUEUE_EMPTY) abort_job(file, error);
     }
 }
 
@@ -137,6 +150,7 @@ void commit_queued_writes(void) {
 }
 
 int sync_all_ranks(pool_file *file) {
+    finish_requests(file->communicator);
     file->collective_range = file->rank_range = EMPTY_RANGE;
     int error = sync_rank(file);
     lock_order_mutex();

@@ -31,3 +31,9 @@ int order_collective_write(pool_file *file, byte_range range);
 // Commits the queued writes of all files. A failure aborts the job: the calling MPI function cannot return a file's
 // error, and the other ranks would read old bytes.
 void commit_queued_writes(void);
+
+// Returns whether the file `inode_number`, or with 0 any file, may have queued writes. It takes no lock.
+bool has_queued_writes(uint64_t inode_number);
+
+// Reports that a queued write to `file` has failed with `error`, and aborts the job.
+void abort_job(const pool_file *file, int error);

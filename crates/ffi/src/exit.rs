@@ -63,6 +63,12 @@ pub(crate) fn run_body(body: impl FnOnce() -> Result<()>) -> Result<()> {
     result
 }
 
+/// Runs a callback of the program, which may call `exit`. The caller must hold no lock.
+pub(crate) fn run_callback(callback: impl FnOnce()) {
+    let _call = FlagGuard { flag: &IS_IN_CALL, was_set: IS_IN_CALL.replace(false) };
+    callback();
+}
+
 /// Syncs `file`. Its writes no longer count as unsynced meanwhile, so this records the sync for the exit.
 pub(crate) fn sync_file(file: &Blocking<File>) -> epochstore_files::Result<()> {
     let _sync = FlagGuard::set_flag(&IS_IN_SYNC);

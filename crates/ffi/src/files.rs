@@ -14,7 +14,7 @@ use epochstore_files::{
 use crate::arguments::{
     borrow_output, has_flag, read_optional_text, read_slice, read_text, require_pointer, reset_output, store_export,
 };
-use crate::exit::sync_file;
+use crate::exit::{run_callback, sync_file};
 use crate::handles::{Entry, Handle, get_entry, insert_entry, list_unsynced_files, reject_kind};
 use crate::run::{EPOCHSTORE_CREATE, connect_pool};
 use crate::status::{
@@ -184,7 +184,7 @@ pub unsafe extern "C" fn epochstore_list_directory(
         // SAFETY: the crate's contract.
         for entry in tree.block_on(tree.list_path(unsafe { read_path("path", path) }?))? {
             let name = [&entry.name[..], b"\0"].concat();
-            visit(context, name.as_ptr().cast(), get_kind(entry.node));
+            run_callback(|| visit(context, name.as_ptr().cast(), get_kind(entry.node)));
         }
         Ok(())
     })
