@@ -7,7 +7,7 @@ good one. A Python worker with two copies of a handle hid one that never started
 
 **Cause.** A flush was taken for the end of a rank's puts, and a handle for a process.
 
-**Fix.** A flush before the close stores `Unclosed`, and a process's further copies store `SharedProcess`. Either makes
+**Fix.** A flush before the close stores `Unclosed`, and a process's copies for further variables store `SharedProcess`. Either makes
 the coverage rule stricter (`CoverageRule`). The MPI helper closes before it commits.
 
 **Rejected.** No exact fix exists. A rank that died after a flush has stored the same as one that waits at a barrier,
@@ -19,6 +19,17 @@ two puts outside a `with` block.
 **Cost.** One more small write for a rank that flushes before it closes. A program whose sparse variables shrink must
 close its handles before the commit.
 
+**Regressions.** A second model, as a tester, found two in the first fix.
+
+- A process pool with the documented writer count could not commit a sparse variable. A fill value now always exempts a
+  variable from the `SharedProcess` rule, and copies of the same variable count as separate tasks. The rule therefore
+  detects less: a writer count below the documented one can still hide a worker. A correct pool whose tasks write parts
+  of different new variables without fill values is still refused, since it stores the same as the faulty job.
+- Counting a sparse variable loaded all ranks' point lists. Above 131,072 scattered elements the commit now compares the
+  directory's sums, in which overlapping puts count repeatedly. Growing overlap can therefore hide a loss there, and
+  shrinking overlap needs a close.
+
 **Tests.** `variable_may_lose_elements_only_if_all_ranks_have_closed`,
-`test_copies_in_one_process_do_not_hide_a_missing_worker`. Cases `rank_dies_after_flush` and
-`writer_count_counts_handles`.
+`test_copies_in_one_process_do_not_hide_a_missing_worker`, `test_process_pool_commits_partial_variables`. Cases
+`rank_dies_after_flush`, `writer_count_counts_handles`, `process_pool_refuses_sparse_variable` and
+`flushed_rank_commit_loads_all_points`.

@@ -8,14 +8,17 @@ is made, so that none of them can land on top of a later put through the copy.
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import itertools
 import math
 import multiprocessing.util
 import os
+import sys
 import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from types import CodeType
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import numpy as np
@@ -122,38 +125,81 @@ class AttributeWriter:
         self.update({name: value})
 
 
+@dataclasses.dataclass(eq=False)
+class _Block:
+    """An open `with` block."""
+
+    handle_id: int
+    caller_code: CodeType
+    thread_id: int
+    should_commit: bool
+    is_released: bool = False
+
+
 class _LocalWriter:
     """What a handle has in one process."""
 
     def __init__(self, native: _native.Writer, is_owner: bool) -> None:
         self.native = native
         self.is_owner = is_owner
-        # The thread of each open `with` block, and the one whose outermost block commits.
-        self.block_threads: list[int] = []
-        self.committing_thread: int | None = None
+        self.blocks: list[_Block] = []
         self.has_ended = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
-        token = object()
-        first_token = _first_writer_tokens.setdefault((self.process_id, native.export_handle()), token)
+        self._token = object()
+        self._has_variable = False
         if not is_owner:
-            native.configure_copy(is_process_shared=first_token is not token)
+            native.configure_copy(is_process_shared=not self._register_use(None))
+
+    def _register_use(self, variable_name: str | None) -> bool:
+        """Return whether this is the process's first writer of `variable_name`, or of the attempt for `None`."""
+        key = (self.process_id, self.native.export_handle())
+        return _first_writer_tokens.setdefault(key, {}).setdefault(variable_name, self._token) is self._token
+
+    def register_variable(self, name: str) -> None:
+        """Count a further copy of one variable as another task of a process pool, and so as a separate writer."""
+        if not self.is_owner and not self._has_variable:
+            self._has_variable = True
+            if not self._register_use(name):
+                self.native.configure_copy(is_process_shared=False)
 
     @property
     def is_synchronous(self) -> bool:
         """Whether each call must be durable when it returns, because no flush or commit is certain to follow."""
-        return not (self.is_owner or threading.get_ident() in self.block_threads)
+        return not (self.is_owner or any(block.thread_id == threading.get_ident() for block in self.blocks.copy()))
+
+    def find_block(self, handle_id: int, caller_code: CodeType) -> _Block | None:
+        """Return the block that `caller_code` exits. Generators exit out of order, and in any thread."""
+        return max(
+            (block for block in self.blocks[::-1] if block.handle_id == handle_id),
+            key=lambda block: (block.caller_code is caller_code, block.thread_id == threading.get_ident()),
+            default=None,
+        )
+
+    def release_block(self, block: _Block) -> None:
+        """Let the commit succeed without waiting for `block`."""
+        if not block.is_released:
+            block.is_released = True
+            self.native.exit_block()
+
+    def is_worker_block(self, block: _Block) -> bool:
+        """Return whether `block` belongs to neither this thread nor the one whose block commits."""
+        owner_thread_ids = [other.thread_id for other in self.blocks.copy() if other.should_commit]
+        return block.thread_id not in (threading.get_ident(), *owner_thread_ids)
 
     def wait_for_blocks(self) -> None:
         """Make the commit fail unless the worker threads leave their `with` blocks in time."""
         # Counting the delays excludes any time for which the process is suspended.
         for _ in range(round(_BLOCK_EXIT_TIMEOUT_SECONDS / _BLOCK_POLL_INTERVAL_SECONDS)):
-            if self.has_ended or set(self.block_threads) <= {threading.get_ident(), self.committing_thread}:
+            if self.has_ended or not any(map(self.is_worker_block, self.blocks.copy())):
                 return
             time.sleep(_BLOCK_POLL_INTERVAL_SECONDS)
+        self.report_failure("a thread has not left its `with` block")
+
+    def report_failure(self, reason: str) -> None:
         # The failure is recorded in this handle even if the pool does not store it.
         with contextlib.suppress(Error):
-            self.native.start_failure_report("a thread has not left its `with` block").get_result()
+            self.native.start_failure_report(reason).get_result()
 
     def flush_if_synchronous(self) -> None:
         if self.is_synchronous:
@@ -200,7 +246,7 @@ class _LocalWriter:
             self.native.flush()
 
     def flush_before_copy(self) -> None:
-        if self.process_id == os.getpid() and not self.has_ended and not self.is_synchronous:
+        if self.process_id == os.getpid() and not self.has_ended and (self.is_owner or self.blocks):
             # A failed put is permanent, so the next flush or commit reports it.
             with contextlib.suppress(Error):
                 self.native.flush()
@@ -208,8 +254,8 @@ class _LocalWriter:
 
 # A WeakSet cannot be iterated while another thread adds to it.
 _local_writers: set[weakref.ref[_LocalWriter]] = set()
-# Identifies a process's first writer of an attempt, by process id and exported handle.
-_first_writer_tokens: dict[tuple[int, bytes], object] = {}
+# Identifies a process's first writers of an attempt, by process id and exported handle, and then by variable.
+_first_writer_tokens: dict[tuple[int, bytes], dict[str | None, object]] = {}
 
 
 def _flush_before_fork() -> None:
@@ -306,14 +352,19 @@ class CheckpointWriter(Handle[_LocalWriter]):
 
     def commit(self) -> CheckpointInfo:
         """Flush, then complete the checkpoint atomically. Call it once all other ranks have finished their puts."""
-        with _guard_zero_copy_buffers(self._get_native().native):
+        local = self._get_native()
+        with _guard_zero_copy_buffers(local.native):
+            if local.is_owner:
+                local.wait_for_blocks()
             return self.start_commit().wait()
 
     def start_commit(self) -> PendingCommit:
         """Commit in the background. The next checkpoint can begin meanwhile."""
         local = self._get_native()
         if local.is_owner:
-            local.wait_for_blocks()
+            # The background commit waits for the remaining blocks.
+            for block in itertools.filterfalse(local.is_worker_block, local.blocks.copy()):
+                local.release_block(block)
         commit = PendingCommit(local.native)
         local.has_ended = True
         return commit
@@ -326,33 +377,38 @@ class CheckpointWriter(Handle[_LocalWriter]):
 
     def __enter__(self) -> Self:
         local = self._get_native()
-        if not local.is_owner:
+        if local.is_owner:
+            local.native.enter_block()
+        else:
             local.enter_block()
-        local.block_threads.append(threading.get_ident())
-        if local.is_owner and local.committing_thread is None and not isinstance(self, _WorkerView):
-            local.committing_thread = threading.get_ident()
+        has_committing_block = any(block.should_commit for block in local.blocks.copy())
+        should_commit = local.is_owner and not has_committing_block and not isinstance(self, _WorkerView)
+        local.blocks.append(_Block(id(self), sys._getframe(1).f_code, threading.get_ident(), should_commit))
         return self
 
     def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
         local = self._find_native()
-        if local is None or not local.block_threads:
+        block = local.find_block(id(self), sys._getframe(1).f_code) if local else None
+        if local is None or block is None:
             # A forked child is leaving a block that its parent entered.
             if exception is not None and not (isinstance(exception, SystemExit) and not exception.code):
                 self._fail_attempt(exception, should_abort=False)
             return
-        # A generator may leave a block in another thread than the one that entered it.
-        thread = threading.get_ident() if threading.get_ident() in local.block_threads else local.block_threads[-1]
-        is_last_block = thread == local.committing_thread and local.block_threads.count(thread) == 1
+        blocks = local.blocks.copy()
         try:
-            if exception is not None and not local.has_ended:
-                self._fail_attempt(exception, should_abort=is_last_block)
+            if exception is None:
+                local.release_block(block)
+            elif not local.has_ended:
+                self._fail_attempt(exception, should_abort=block.should_commit)
         finally:
             # A commit that waits for this block must see its failure.
-            local.block_threads.remove(thread)
+            local.blocks.remove(block)
         if exception is not None or local.has_ended:
             return
-        if is_last_block:
+        if block.should_commit:
             try:
+                if any(inner.thread_id == threading.get_ident() for inner in blocks[blocks.index(block) + 1 :]):
+                    local.report_failure("a generator or coroutine is suspended inside its `with` block")
                 self.commit()
             except BaseException as error:
                 # A commit that has started aborts by itself if it fails.
@@ -360,7 +416,6 @@ class CheckpointWriter(Handle[_LocalWriter]):
                     self._fail_attempt(error, should_abort=True)
                 raise
         else:
-            local.native.exit_block()
             self.flush()
 
     def _fail_attempt(self, exception: BaseException, should_abort: bool) -> None:
@@ -411,6 +466,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         super().__init__(name, self._definition)
         self.checkpoint = _WorkerView(checkpoint)
         self._set_native(native)
+        checkpoint._get_native().register_variable(name)
 
     @property
     def fill_value(self) -> Any:
@@ -472,7 +528,9 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         self.checkpoint._get_native().run_put(write_values)
 
     def _attach_native(self) -> _native.VariableWriter:
-        return self.checkpoint._get_native().native.attach_variable(self.name, self._definition)
+        local = self.checkpoint._get_native()
+        local.register_variable(self.name)
+        return local.native.attach_variable(self.name, self._definition)
 
     def _convert_values(self, values: ArrayLike) -> NDArray[Any]:
         return convert_values(values, self.dtype, f"the values of variable {self.name!r}", lambda: self.fill_value)

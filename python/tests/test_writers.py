@@ -9,6 +9,7 @@ import os
 import pickle
 import threading
 import types
+from collections.abc import Iterator
 
 import pytest
 
@@ -78,17 +79,49 @@ def test_commit_requires_the_writer_count(run: epochstore.Run) -> None:
         checkpoint.commit()
 
 
-@pytest.mark.parametrize("fill_value", [None, -1])
-def test_copies_in_one_process_do_not_hide_a_missing_worker(run: epochstore.Run, fill_value: int | None) -> None:
-    def write_elements(step: int, indexes: list[int]) -> None:
-        with run.begin_checkpoint(step, writer_count=3) as checkpoint:
-            message = pickle.dumps(checkpoint.define("v", 2, "i8", fill_value=fill_value))
-            for index in indexes:
-                pickle.loads(message)[index] = step
-
-    write_elements(1, [0, 1])
+def test_copies_in_one_process_do_not_hide_a_missing_worker(run: epochstore.Run) -> None:
+    checkpoint = run.begin_checkpoint(1, writer_count=3)
+    for variable in checkpoint.define_many(["u", "v"], 2, "i8"):
+        pickle.loads(pickle.dumps(variable))[0] = 1
     with pytest.raises(epochstore.ConditionFailedError, match="fewer processes than writer_count"):
-        write_elements(2, [0, 0])
+        checkpoint.commit()
+
+
+def test_process_pool_commits_partial_variables(run: epochstore.Run) -> None:
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        for step, (names, fill_value, length) in enumerate([("uv", -1, 2), ("uv", -1, 1), ("ww", None, 1)]):
+            with run.begin_checkpoint(step, writer_count=3) as checkpoint:
+                for name in names:
+                    variable = checkpoint.define(name, 2, "i8", fill_value=fill_value)
+                    executor.submit(variable.put, slice(length), 1).result()
+    assert run.open_checkpoint()["w"][:].tolist() == [1, 0]
+
+
+@pytest.mark.parametrize("is_worker_view", [False, True])
+def test_owner_block_raises_beside_a_suspended_generator(run: epochstore.Run, is_worker_view: bool) -> None:
+    def suspend_in_block(writer: epochstore.CheckpointWriter) -> Iterator[None]:
+        with writer:
+            yield
+
+    checkpoint = run.begin_checkpoint(1)
+    generator = suspend_in_block(checkpoint.define("v", 1, "i8").checkpoint if is_worker_view else checkpoint)
+    with pytest.raises(epochstore.ConditionFailedError, match="generator or coroutine is suspended"), checkpoint:
+        next(generator)
+
+
+@pytest.mark.parametrize("should_fail", [False, True])
+def test_background_commit_waits_for_the_block_of_a_thread(run: epochstore.Run, should_fail: bool) -> None:
+    checkpoint = run.begin_checkpoint(1)
+    view = checkpoint.define("v", 1, "i8").checkpoint
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        executor.submit(view.__enter__).result()
+        commit = checkpoint.start_commit()
+        run.begin_checkpoint(2)
+        assert not commit.is_done()
+        executor.submit(view.__exit__, None, RuntimeError() if should_fail else None, None).result()
+    refusal = pytest.raises(epochstore.ConditionFailedError, match="left it by an exception")
+    with refusal if should_fail else contextlib.nullcontext():
+        assert commit.wait().is_complete
 
 
 @pytest.mark.parametrize("should_fail", [False, True])

@@ -66,14 +66,19 @@ impl Ownership {
         })
     }
 
-    /// Commits after `flush`. A failure aborts the attempt.
+    /// Commits after `flush` and `block_exits`. A failure aborts the attempt.
     pub(crate) async fn commit_attempt(
         &self,
         mut guard: CommitGuard,
         flush: impl Future<Output = Result<()>>,
+        block_exits: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
         let result = match flush.await {
-            Ok(()) => self.record_checkpoint(&mut guard).or_else(|error| Box::pin(self.explain_failure(error))).await,
+            Ok(()) => {
+                self.record_checkpoint(&mut guard, block_exits)
+                    .or_else(|error| Box::pin(self.explain_failure(error)))
+                    .await
+            }
             Err(error) => Err(error),
         };
         guard.running.record_result(result.as_ref().err().cloned());
@@ -119,7 +124,11 @@ impl Ownership {
     }
 
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
-    async fn record_checkpoint(&self, guard: &mut CommitGuard) -> Result<CheckpointInfo> {
+    async fn record_checkpoint(
+        &self,
+        guard: &mut CommitGuard,
+        block_exits: impl Future<Output = Result<()>>,
+    ) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
@@ -131,6 +140,7 @@ impl Ownership {
         let candidate = container.create_candidate(self.attempt.into()).await?;
         // A rank may leave its block only after the next attempt has begun.
         guard.candidate_lock = None;
+        block_exits.await?;
         writers.wait_for_blocks(&block_dkeys, self.attempt.step).await?;
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;

@@ -14,6 +14,8 @@ use crate::{CheckpointReader, Run, VariableReader};
 
 /// A commit checks this many variables, or loads this many manifests, at once.
 const CONCURRENT_LOAD_COUNT: usize = 32;
+/// A commit loads the lists of at most this many scattered elements to count those of a partial variable.
+const SCATTERED_COUNT_MAX: u64 = 1 << 17;
 
 /// How much of a variable was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +31,7 @@ pub struct Coverage {
 pub(crate) struct CoverageRule {
     /// The count of the writers that may have died after a flush. With any, no variable may have fewer elements than before.
     pub(crate) unclosed_count: usize,
-    /// Whether fewer processes than the writer count have flushed. A fill value then exempts no variable that was complete,
-    /// and a new variable needs one if it is incomplete.
+    /// Whether fewer processes than the writer count have flushed. A new variable then needs a fill value if it is incomplete.
     pub(crate) lacks_processes: bool,
 }
 
@@ -42,7 +43,9 @@ impl CoverageRule {
                 self.unclosed_count
             )
         } else if self.lacks_processes {
-            "fewer processes than writer_count have flushed, so a worker may not have started".into()
+            "fewer processes than writer_count have flushed, so a worker may not have started; write every element, or \
+             declare a fill value"
+                .into()
         } else {
             "write every element, or declare a fill value".into()
         }
@@ -85,7 +88,7 @@ pub(crate) async fn verify_coverage(
 ) -> Result<()> {
     let mut remaining = variables;
     remaining.retain(|variable| {
-        (variable.definition.fill_value.is_none() || rule.unclosed_count > 0 || rule.lacks_processes)
+        (variable.definition.fill_value.is_none() || rule.unclosed_count > 0)
             && variable.find_directory().is_none_or(|directory| !directory.tiling.is_exact())
     });
     let loads = checkpoints.into_iter().rev().map(|(attempt, snapshot)| async move {
@@ -155,11 +158,29 @@ async fn compare_variable(
         reject_gap(variable, format!("although step {step} wrote it completely; {remedy}")).await?;
     } else if rule.unclosed_count > 0
         && variable.definition.shape == earlier.definition.shape
-        && variable.measure_coverage(false).await?.element_count < earlier.measure_coverage(false).await?.element_count
+        && has_fewer_elements(variable, &earlier).await?
     {
-        reject_gap(variable, format!("and step {step} wrote more elements; {remedy}")).await?;
+        return Err(Error::ConditionFailed(format!(
+            "step {} cannot commit: variable {:?} has unwritten elements, and step {step} wrote more elements; {remedy}",
+            variable.checkpoint.get_step(),
+            variable.name,
+        )));
     }
     Ok(None)
+}
+
+/// Above [`SCATTERED_COUNT_MAX`], an element counts once for each different put that contains it.
+async fn has_fewer_elements(variable: &VariableReader, earlier: &VariableReader) -> Result<bool> {
+    if let (Storage::Streams(checkpoint, index), Storage::Streams(earlier_checkpoint, earlier_index)) =
+        (&variable.storage, &earlier.storage)
+    {
+        let sum = checkpoint.index.sum_regions(*index).await?;
+        let earlier_sum = earlier_checkpoint.index.sum_regions(*earlier_index).await?;
+        if sum.scattered_count.max(earlier_sum.scattered_count) > SCATTERED_COUNT_MAX {
+            return Ok(sum.element_count < earlier_sum.element_count);
+        }
+    }
+    Ok(variable.measure_coverage(false).await?.element_count < earlier.measure_coverage(false).await?.element_count)
 }
 
 /// Fails if the incremental `variable` has unwritten elements, whose earlier values are missing because of `loss`.

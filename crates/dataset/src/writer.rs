@@ -141,10 +141,10 @@ impl CheckpointWriter {
         self.shared.output.is_flush_final.store(true, Ordering::SeqCst);
     }
 
-    /// Tells the commit that this process has an earlier handle of the attempt, so that this one may hide a missing process
+    /// Tells the commit whether this process has an earlier handle of the attempt, so that this one may hide a missing process
     /// in the writer count. Call it before the first flush.
-    pub fn mark_process_shared(&self) {
-        self.shared.output.is_process_shared.store(true, Ordering::SeqCst);
+    pub fn set_process_shared(&self, is_shared: bool) {
+        self.shared.output.is_process_shared.store(is_shared, Ordering::SeqCst);
     }
 
     /// Returns whether this handle joined an attempt that another one began.
@@ -231,7 +231,7 @@ impl CheckpointWriter {
     }
 
     /// Keeps flushes from counting this handle as finished, until a flush after the matching [`Self::exit_block`]. Blocks
-    /// nest. It sends no request, so call [`Self::announce_puts`] next.
+    /// nest. It sends no request, so call [`Self::announce_puts`] next. A commit waits up to 5 s for the exit.
     pub fn enter_block(&self) {
         self.shared.output.block_count.fetch_add(1, Ordering::SeqCst);
     }
@@ -346,10 +346,12 @@ impl CheckpointWriter {
         let output = &self.shared.output;
         let commit_guard = ownership.announce_commit(|| output.check_open().map(|()| output.close())).await?;
         let (writer, step) = (self.clone_for_task(), self.get_step());
-        let task =
-            tokio::spawn(
-                async move { writer.get_ownership("commit")?.commit_attempt(commit_guard, writer.flush()).await },
-            );
+        let task = tokio::spawn(async move {
+            writer
+                .get_ownership("commit")?
+                .commit_attempt(commit_guard, writer.flush(), writer.shared.output.wait_for_blocks())
+                .await
+        });
         let report_stop =
             move |error| Err(Error::OutcomeUnknown(format!("the commit of step {step} stopped: {error}")));
         Ok(commit.insert(task.map(move |result| result.unwrap_or_else(report_stop)).boxed().shared()).clone())

@@ -65,9 +65,7 @@ impl NativeWriter {
 
     fn configure_copy(&self, is_process_shared: bool) {
         self.0.mark_flushes_final();
-        if is_process_shared {
-            self.0.mark_process_shared();
-        }
+        self.0.set_process_shared(is_process_shared);
     }
 
     fn set_writer_count(&self, py: Python<'_>, writer_count: NonZeroU32) -> PyResult<()> {

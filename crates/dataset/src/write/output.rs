@@ -19,7 +19,7 @@ use super::summary::StreamSummary;
 use super::table::TableBuilder;
 use super::tickets::TicketLog;
 use super::units::{PutData, UnitWriter};
-use super::writers::StateWriter;
+use super::writers::{BLOCK_EXIT_TIMEOUT, StateWriter};
 use crate::VariableDefinition;
 use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
 use crate::geometry::{Strides, Target};
@@ -28,6 +28,7 @@ use crate::geometry::{Strides, Target};
 const PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 18, 2..=12);
 /// Between flushes, a handle looks for overwritten units whenever it has written this many.
 const SEARCH_INTERVAL_UNIT_COUNT: u64 = 8;
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const REASON_BYTES_MAX: usize = 512;
 /// Pooled buffers are freed this long after a flush, unless the handle is writing again.
 const RELEASE_DELAY: Duration = Duration::from_millis(200);
@@ -163,6 +164,18 @@ impl Output {
             }
         });
         result
+    }
+
+    /// Fails unless all blocks of this handle are left within [`BLOCK_EXIT_TIMEOUT`].
+    pub(crate) async fn wait_for_blocks(&self) -> Result<()> {
+        // Counting the delays excludes any time for which the process is suspended.
+        for _ in 0..BLOCK_EXIT_TIMEOUT.as_millis() / BLOCK_POLL_INTERVAL.as_millis() {
+            if self.block_count.load(Ordering::SeqCst) == 0 {
+                return Ok(());
+            }
+            tokio::time::sleep(BLOCK_POLL_INTERVAL).await;
+        }
+        Err(build_failure_error(self.step, "a thread has not left its `with` block, or left it by an exception"))
     }
 
     /// Fails every later call and the writes in flight, as a cancelled put does.

@@ -15,7 +15,7 @@ use crate::record::{encode_record, put_parts, read_records};
 const ACCEPTING_AKEY: &[u8] = b"accepting";
 /// How long a commit waits for writers that have flushed to leave their blocks. A barrier at the end of the block releases
 /// them and the committing process at the same time.
-const BLOCK_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const BLOCK_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_DELAY_MIN: Duration = Duration::from_millis(1);
 const POLL_DELAY_MAX: Duration = Duration::from_millis(100);
 
