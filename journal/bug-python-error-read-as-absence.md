@@ -8,3 +8,6 @@
 | In an outage, `exists` through `simplecache::` was false. | fsspec's version catches every exception. | For this protocol it catches only errors about the name. | `fsspec_cache_hides_outage` |
 
 Removing the base class `KeyError` was rejected, because mappings need it for missing items. Neither fix costs a request.
+
+**Regression.** `connect` attached like a copy, so a missing pool file no longer raised `NotFoundError`.
+`test_errors_have_the_expected_builtin_bases` showed it. It now attaches directly.

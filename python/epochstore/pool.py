@@ -33,7 +33,7 @@ class Pool(Handle[_native.Pool]):
             None if put_buffer_bytes is None else check_integer("put_buffer_bytes", put_buffer_bytes),
             None if get_buffer_bytes is None else check_integer("get_buffer_bytes", get_buffer_bytes),
         )
-        self._get_native()
+        self._set_native(self._attach_native())
 
     def container(
         self, name: str, create: bool = False, *, redundancy: str | None = None, history_window: float | None = None
