@@ -184,6 +184,11 @@ async fn pool_of_format_4_opens_whole() {
     verify_fixture(4).await;
 }
 
+#[tokio::test]
+async fn pool_of_format_5_opens_whole() {
+    verify_fixture(5).await;
+}
+
 /// Release 3 wrote arrays 0 to 5 on five servers, and the others after an extension to 24, for which it had other layouts.
 #[test]
 fn extended_pool_of_format_3_opens_whole_and_moves_to_the_current_layouts() {
