@@ -130,9 +130,15 @@ impl<'a> View<'a> {
         &mut self,
         queries: Vec<(GroupId, Query)>,
     ) -> Result<Vec<Option<QueryResult>>> {
-        if queries.len() > 1 && matches!(self.epoch, ReadEpoch::Latest { .. }) {
-            self.run_epoch_queries(queries.iter().map(|(group, query)| (*group, make_epoch_query(query))).collect())
-                .await?;
+        if matches!(self.epoch, ReadEpoch::Latest { .. }) && has_several_parts(&queries) {
+            match make_extent_epoch_queries(&queries) {
+                Some(epoch_queries) => self.run_epoch_queries(epoch_queries).await?,
+                // Callers list further keys at the epoch of a read of values, so it must cover their whole object.
+                None => {
+                    self.fix_epoch(queries.iter().map(|(group, _)| *group).collect(), find_only_object(&queries))
+                        .await?
+                }
+            }
         }
         let (container, epoch) = (self.container, self.epoch);
         let requests = queries.into_iter().map(|(group, query)| send_query(container, group, epoch, query)).collect();
@@ -190,15 +196,36 @@ impl<'a> View<'a> {
     }
 }
 
-/// Returns a query that reads nothing, but waits for the same cross-group commits as `query`.
-fn make_epoch_query(query: &Query) -> Query {
-    match query {
-        Query::Extents { object, regions } => Query::EpochOfExtents(*object, regions.clone()),
-        Query::Values(keys) => Query::EpochOfValues(keys.clone()),
-        Query::ListKeys { object, .. } | Query::ListChunks { object, .. } => Query::EpochOnly(Some(*object)),
-        Query::Changes { .. } => Query::EpochOnly(None),
-        Query::EpochOnly(_) | Query::EpochOfExtents(..) | Query::EpochOfValues(_) => query.clone(),
+/// Returns queries that read nothing, but wait for the same cross-group commits, if `queries` read only extents.
+fn make_extent_epoch_queries(queries: &[(GroupId, Query)]) -> Option<Vec<(GroupId, Query)>> {
+    let convert_query = |(group, query): &(GroupId, Query)| match query {
+        Query::Extents { object, regions } => Some((*group, Query::EpochOfExtents(*object, regions.clone()))),
+        _ => None,
+    };
+    queries.iter().map(convert_query).collect()
+}
+
+/// Several dkeys can be in one group by chance.
+fn has_several_parts(queries: &[(GroupId, Query)]) -> bool {
+    match queries {
+        [(_, Query::Values(keys))] => keys.iter().any(|key| key.dkey != keys[0].dkey),
+        _ => queries.len() > 1,
     }
+}
+
+/// Returns the object that `queries` read, or `None` if they read several.
+fn find_only_object(queries: &[(GroupId, Query)]) -> Option<ObjectId> {
+    let intersect = |left: Option<ObjectId>, right| left.filter(|_| left == right);
+    let objects = queries.iter().map(|(_, query)| match query {
+        Query::Extents { object, .. } | Query::ListKeys { object, .. } | Query::ListChunks { object, .. } => {
+            Some(*object)
+        }
+        Query::Values(keys) => keys.iter().map(|key| Some(key.object)).reduce(intersect)?,
+        Query::EpochOfExtents(object, _) => Some(*object),
+        Query::Changes { .. } => None,
+        Query::EpochOnly(object) => *object,
+    });
+    objects.reduce(intersect)?
 }
 
 async fn send_query(

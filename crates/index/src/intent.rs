@@ -106,7 +106,7 @@ impl<'a> QueryScope<'a> {
                 }
                 Self::Regions(*object, chunks)
             }
-            Query::Values(keys) | Query::EpochOfValues(keys) => Self::Keys(keys.iter().collect()),
+            Query::Values(keys) => Self::Keys(keys.iter().collect()),
             Query::ListKeys { object, dkey_prefix, .. } => Self::DkeyPrefix(*object, dkey_prefix),
             Query::ListChunks { object, .. } => Self::Chunks(*object),
             Query::EpochOnly(Some(object)) => Self::Object(*object),

@@ -66,8 +66,6 @@ pub enum Query {
     EpochOnly(Option<ObjectId>),
     /// Like `EpochOnly`, for these boxes of an array.
     EpochOfExtents(ObjectId, Vec<ChunkRegion>),
-    /// Like `EpochOnly`, for these values.
-    EpochOfValues(Vec<ValueKey>),
 }
 
 /// A part of an extent that no later write or punch hides.
