@@ -6,5 +6,6 @@ SIGKILL, unlike a power loss, keeps unsynced writes. The deliberate bug therefor
 An acknowledged write was lost only if the kill found it held back on all four index replicas at once. On slow cores the servers die one
 after another and few writes are in flight, so a run could lose nothing, and the checker rightly reported nothing.
 
-With the bug, log records now never reach the kernel, as in a page cache that is not written back. Every kill of all servers then loses
-every acknowledged write. The test itself is unchanged.
+With the bug, a server now always withholds its latest 16 batches of log records, so every kill of all servers loses a short tail,
+whatever the timing. My first version withheld all records; a model's review found that this tested the checker less strictly. The test
+itself is unchanged.

@@ -94,6 +94,8 @@ pub(crate) struct GroupDriver {
     responders: HashMap<u64, Responder>,
     command_replies: HashMap<u64, oneshot::Sender<Result<Vec<Result<()>>>>>,
     outboxes: HashMap<ServerId, Vec<(GroupId, Bytes)>>,
+    #[cfg(feature = "fault-injection")]
+    write_back_cache: crate::injection::WriteBackCache,
 }
 
 impl GroupDriver {
@@ -107,6 +109,8 @@ impl GroupDriver {
             responders: HashMap::default(),
             command_replies: HashMap::default(),
             outboxes: HashMap::default(),
+            #[cfg(feature = "fault-injection")]
+            write_back_cache: Default::default(),
         }
     }
 
@@ -233,7 +237,7 @@ impl GroupDriver {
             Action::Send { server, group, message } => self.outboxes.entry(server).or_default().push((group, message)),
             Action::Persist { sequence, writes } => {
                 #[cfg(feature = "fault-injection")]
-                let writes = crate::injection::drop_unsynced_writes(writes);
+                let writes = self.write_back_cache.exchange_writes(writes);
                 self.context.maintenance.handle_replica_write();
                 let handle = self.handle.clone();
                 self.replicas

@@ -5,16 +5,32 @@
 //!
 //! `EPOCHSTORE_INJECTED_BUG` selects a bug. SIGUSR1 stalls all writes of the server's targets, and SIGUSR2 ends that.
 
+use std::collections::VecDeque;
+
 use epochstore_group::{HostOptions, InjectedFault};
-use epochstore_protocol::{Error, Result};
+use epochstore_protocol::{Error, ReplicaKey, ReplicaWrite, Result};
 use epochstore_session::{INJECTED_BUG_VARIABLE, SKIP_RECEIPT_CHECK};
 use epochstore_storage::Target;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// SIGKILL, unlike a power loss, keeps unsynced writes. So with the bug that skips `fdatasync`, log records do not reach the
-/// kernel at all, as in a page cache that is never written back.
-pub(crate) fn drop_unsynced_writes<T>(writes: Vec<T>) -> Vec<T> {
-    if read_injected_fault() == Ok(Some(InjectedFault::AcknowledgeBeforePersistence)) { Vec::new() } else { writes }
+const WITHHELD_BATCH_COUNT: usize = 16;
+
+type Writes = Vec<(ReplicaKey, ReplicaWrite)>;
+
+/// SIGKILL, unlike a power loss, keeps unsynced writes. So the bug that skips `fdatasync` also holds the latest batches of
+/// log records back in this process, as a page cache would.
+#[derive(Default)]
+pub(crate) struct WriteBackCache(VecDeque<Writes>);
+
+impl WriteBackCache {
+    /// Returns the writes to store instead of `writes`.
+    pub(crate) fn exchange_writes(&mut self, writes: Writes) -> Writes {
+        if read_injected_fault() != Ok(Some(InjectedFault::AcknowledgeBeforePersistence)) {
+            return writes;
+        }
+        self.0.push_back(writes);
+        self.0.drain(..self.0.len().saturating_sub(WITHHELD_BATCH_COUNT)).flatten().collect()
+    }
 }
 
 fn read_injected_fault() -> Result<Option<InjectedFault>> {
