@@ -52,6 +52,10 @@ def read_setting(case_path: Path, name: str, default: str) -> str:
     return match[1] if match else default
 
 
+def get_timeout_seconds(case_path: Path) -> int:
+    return int(read_setting(case_path, "TIMEOUT_SECONDS", str(DEFAULT_TIMEOUT_SECONDS)))
+
+
 def stop_processes(process: subprocess.Popen[bytes], directory: Path) -> None:
     """Kill the case's process group, then stop its cluster, whose servers are outside that group."""
     with contextlib.suppress(ProcessLookupError):
@@ -65,7 +69,7 @@ def execute_case(case_path: Path) -> tuple[bool, str]:
     """Return (has_passed, detail)."""
     if stop_event.is_set():
         return False, "not started because of an interrupt"
-    timeout_seconds = int(read_setting(case_path, "TIMEOUT_SECONDS", str(DEFAULT_TIMEOUT_SECONDS)))
+    timeout_seconds = get_timeout_seconds(case_path)
     with tempfile.TemporaryDirectory(prefix="epochstore-case-", ignore_cleanup_errors=True) as directory_name:
         directory, start_time = Path(directory_name), time.monotonic()
         environment = os.environ | {
@@ -120,6 +124,8 @@ def main() -> int:
     patterns, counts = load_expected_failures(), Counter[str]()
     if arguments.skip_exclusive:
         counts["SKIP"], exclusive_paths = len(exclusive_paths), []
+    # The longest cases start first, so that none of them runs alone at the end.
+    concurrent_paths.sort(key=lambda path: (-get_timeout_seconds(path), path.stem not in patterns))
     # An expected failure also fails beside other cases.
     concurrent_paths[:0] = [path for path in exclusive_paths if path.stem in patterns]
     exclusive_paths = [path for path in exclusive_paths if path.stem not in patterns]

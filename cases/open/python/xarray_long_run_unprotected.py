@@ -11,6 +11,8 @@ import epochstore
 from leads_support import IS_CONTROL
 from support import assert_success, assert_true, list_complete_steps, run_case
 
+# A development build needs minutes to write the steps, before the check begins.
+TIMEOUT_SECONDS = 900
 STEP_COUNT = 200 if IS_CONTROL else 1400
 
 
