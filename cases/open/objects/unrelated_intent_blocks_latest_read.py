@@ -64,7 +64,9 @@ def check_behaviour(pool):
     with ThreadPoolExecutor(CHUNK_COUNT) as executor:
         results = zip(BOUNDARIES, executor.map(has_readable_halves, BOUNDARIES))
         boundaries = [boundary for boundary, is_readable in results if is_readable]
-        errors = list(filter(None, executor.map(lambda boundary: capture_read_error(array, boundary - 8, 16), boundaries)))
+        errors = list(
+            filter(None, executor.map(lambda boundary: capture_read_error(array, boundary - 8, 16), boundaries))
+        )
     assert_true(boundaries, "unexpected: no boundary has two readable halves")
     summary = f"{len(errors)} of {len(boundaries)} ranges whose halves are readable could not be read as a whole"
     assert_true(not errors, f"{summary}: {errors and errors[0]}")

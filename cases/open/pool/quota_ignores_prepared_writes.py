@@ -38,7 +38,9 @@ def check_behaviour(pool):
             pool.signal_server(paused_index, signal.SIGCONT)
             time.sleep(0.02)
 
-    barrier = threading.Barrier(CONTAINER_COUNT * WRITER_COUNT, threading.Thread(target=throttle_server, daemon=True).start)
+    barrier = threading.Barrier(
+        CONTAINER_COUNT * WRITER_COUNT, threading.Thread(target=throttle_server, daemon=True).start
+    )
 
     def write_record(name, index):
         array = connections[index].container(name).open_array("array")

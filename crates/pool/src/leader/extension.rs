@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Error, GroupId, Incarnation, NewServer, PARITY_FRAGMENT_COUNT, PoolMap, Result, SERVER_COUNT_MAX, ServerEntry,
-    ServerState,
+    Error, GroupId, Incarnation, NewServer, PARITY_FRAGMENT_COUNT, PoolMap, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN,
+    ServerEntry, ServerState,
 };
 
 use super::Leader;
@@ -24,6 +24,12 @@ impl Leader {
 fn check_domain_tolerance(map: &PoolMap, servers: Vec<NewServer>) -> Result<()> {
     let additions = servers.into_iter().filter(|server| map.find_server(&server.address).is_none());
     let mut extended_map = map.clone();
+    // A dead server of the smallest pool can be excluded only after its replacement has been added.
+    if map.servers.iter().filter(|entry| entry.state.is_up()).count() < SERVER_COUNT_MIN {
+        let dead_servers =
+            extended_map.servers.iter_mut().filter(|entry| entry.state == ServerState::Down && entry.has_started());
+        dead_servers.for_each(|entry| entry.state = ServerState::Excluded);
+    }
     extended_map.servers.extend(additions.map(|NewServer { address, fault_domain }| ServerEntry {
         address,
         fault_domain,
@@ -40,7 +46,8 @@ fn check_domain_tolerance(map: &PoolMap, servers: Vec<NewServer>) -> Result<()> 
     }
     Err(Error::InvalidArgument(format!(
         "the pool survives the loss of a fault domain, but after this extension a group would have more than \
-         {PARITY_FRAGMENT_COUNT} members in one; add the servers to other or new fault domains"
+         {PARITY_FRAGMENT_COUNT} members in one; add the servers to other or new fault domains, or first drain or exclude the \
+         servers that they replace (in a pool of {SERVER_COUNT_MIN}, stop them)"
     )))
 }
 
