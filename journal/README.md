@@ -139,6 +139,7 @@ current ones.
 
 ## Correctness
 
+- [cost-of-fixes](cost-of-fixes.md): the times of 0.4.0 and 0.5.0.
 - [simulator](simulator.md): deterministic simulation, model checks, and the protocol faults that they found.
 - [history-checker](history-checker.md): checking what real clients observe while real servers fail.
 - [independent-check](independent-check.md): every promise, a separately written checker, and what it found.
@@ -151,3 +152,113 @@ current ones.
 - [file-review](file-review.md): the same for files, the mount and MPI-IO.
 - [grants-review](grants-review.md): the same for grants and the commit's merge.
 - [data-path-review](data-path-review.md): the same for the write buffer, the read path and the detectors.
+
+## Bugs
+
+Models found these, as testers or by reading.
+
+- [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
+- [block-identity](bug-block-identity.md): A `with` block was identified only by its thread.
+- [calls-during-exit](bug-calls-during-exit.md): Calls failed in exit handlers.
+- [checkpoint-retains-next-attempt](bug-checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
+- [client-hangs](bug-client-hangs.md): Two hangs in the Rust API.
+- [conditional-checkpoint-changes](bug-conditional-checkpoint-changes.md): Pins, deletions and retention acted on an old listing.
+- [coverage-comparison](bug-coverage-comparison.md): A commit was compared with the wrong checkpoints.
+- [crossing-boxes](bug-crossing-boxes.md): Crossing boxes took quadratic memory.
+- [damaged-log-tail](bug-damaged-log-tail.md): Damage to the end of a log rolled back acknowledged writes.
+- [default-base](bug-default-base.md): An attempt's base was guessed, refused or deleted.
+- [deleted-attempt-commits](bug-deleted-attempt-commits.md): An attempt committed after its deletion.
+- [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.
+- [discarded-histories](bug-discarded-histories.md): Clients and servers mixed two histories of a pool.
+- [disk-of-discarded-history](bug-disk-of-discarded-history.md): A disk from after a restored backup replaced the index.
+- [drain-trusts-old-copy](bug-drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
+- [duplicate-fragments](bug-duplicate-fragments.md): A disk that returned left two copies of its fragments.
+- [early-fence](bug-early-fence.md): An early expiry fence made unapplied commits ambiguous.
+- [failed-disk-fills-server](bug-failed-disk-fills-server.md): One failed disk stopped all writes, and a full server stopped rebuild.
+- [false-limit-refusals](bug-false-limit-refusals.md): Limits refused calls that were within them.
+- [file-reservation-after-rollback](bug-file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
+- [forgotten-damage](bug-forgotten-damage.md): Known damage was forgotten before its repair.
+- [fortran-descriptors](bug-fortran-descriptors.md): Fortran calls transferred the wrong elements.
+- [fortran-get-overwrites-halo](bug-fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
+- [fortran-name-with-nul](bug-fortran-name-with-nul.md): A NUL truncated a Fortran name.
+- [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
+- [fsspec-lost-writes](bug-fsspec-lost-writes.md): fsspec files lost queued writes.
+- [fsspec-partial-files](bug-fsspec-partial-files.md): fsspec showed files before they were complete.
+- [fsspec-path-lists](bug-fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.
+- [fsspec-stale-readline](bug-fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
+- [half-applied-commit](bug-half-applied-commit.md): A latest read saw half of a cross-group commit.
+- [handles-after-restore](bug-handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
+- [incomplete-drain](bug-incomplete-drain.md): A disk was called removable while it had the only copies.
+- [incomplete-history](bug-incomplete-history.md): An incremental variable restarted as zeros.
+- [incremental-operation-size](bug-incremental-operation-size.md): Operations on incremental variables exceeded a request's limits.
+- [late-answer-hidden](bug-late-answer-hidden.md): A later request hid a late answer.
+- [late-pool-updates](bug-late-pool-updates.md): A paused server's late update undid a later one.
+- [modification-times](bug-modification-times.md): Modification times were replaced.
+- [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.
+- [mount-deadlocks](bug-mount-deadlocks.md): The mount waited for itself.
+- [mount-handled-signals](bug-mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
+- [mount-kernel-size](bug-mount-kernel-size.md): The kernel used an outdated size of a mounted file.
+- [mount-mapping-error](bug-mount-mapping-error.md): Another process took a mapping's error.
+- [mount-opens](bug-mount-opens.md): Opens on a mount raced with removals.
+- [mount-permissions](bug-mount-permissions.md): Permissions were decided from cached attributes.
+- [mount-renames](bug-mount-renames.md): The kernel decided renames and removals from outdated lookups.
+- [mpiio-collective-order](bug-mpiio-collective-order.md): Collective accesses took effect out of order.
+- [mpiio-failed-commits](bug-mpiio-failed-commits.md): A failed MPI-IO commit was reported to the wrong call.
+- [mpiio-known-size](bug-mpiio-known-size.md): A short MPI-IO read zeroed the rest of its buffer.
+- [mpiio-path-resolution](bug-mpiio-path-resolution.md): MPI-IO used another file than the mount showed.
+- [mpiio-preallocate](bug-mpiio-preallocate.md): `MPI_File_preallocate` truncated concurrent writes.
+- [narrow-rewrites](bug-narrow-rewrites.md): Rewritten stripes stayed narrow.
+- [netcdf-boolean-enum](bug-netcdf-boolean-enum.md): An import stored the missing elements of an enum as true.
+- [netcdf-complex-compound](bug-netcdf-complex-compound.md): An export lost a compound type with the members `r` and `i`.
+- [netcdf-concurrent-files](bug-netcdf-concurrent-files.md): NetCDF transfers missed concurrent changes of files.
+- [netcdf-stale-descriptions](bug-netcdf-stale-descriptions.md): A NetCDF manifest was trusted too much, and an export record too little.
+- [old-index-replicas](bug-old-index-replicas.md): Old index replicas rolled a group back.
+- [old-voters](bug-old-voters.md): Old voters started a pool service.
+- [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
+- [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
+- [paused-owner](bug-paused-owner.md): A paused owner blocked lookups of variables.
+- [pnetcdf-symbolic-binding](bug-pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
+- [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
+- [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
+- [python-blocks-of-threads](bug-python-blocks-of-threads.md): One thread's `with` block changed the calls of others.
+- [python-error-read-as-absence](bug-python-error-read-as-absence.md): Python mappings took failures for missing items.
+- [python-writer-interrupts](bug-python-writer-interrupts.md): Ctrl-C let a checkpoint commit wrong values.
+- [quota-own-intents](bug-quota-own-intents.md): A quota counted a write against itself.
+- [read-existence-check](bug-read-existence-check.md): Reads took one validated epoch for an interval.
+- [refused-define](bug-refused-define.md): A refused define had effects.
+- [rename-and-queued-writes](bug-rename-and-queued-writes.md): A rename skipped queued writes, or hid their failure.
+- [repeated-slab](bug-repeated-slab.md): A get left elements unread after a repeated put.
+- [replaced-log-file](bug-replaced-log-file.md): Writes went to a file that had been replaced.
+- [replacement-results](bug-replacement-results.md): Wrong results of replacements and creations.
+- [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
+- [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
+- [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
+- [revocation-in-wrong-pool](bug-revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
+- [rollback-restores-staging](bug-rollback-restores-staging.md): A rollback restored half of an unfinished replacement.
+- [rollback-starvation](bug-rollback-starvation.md): Deletions starved a rollback.
+- [scrub-count-too-early](bug-scrub-count-too-early.md): `pool scrub` printed too few corrupt fragments.
+- [scrub-waits-for-down-server](bug-scrub-waits-for-down-server.md): `pool scrub` waited for a paused server for ever.
+- [sequential-file-writes](bug-sequential-file-writes.md): Sequential writes left holes.
+- [shared-attribute-list](bug-shared-attribute-list.md): A list attribute was shared with the reader's cache.
+- [shared-dask-keys](bug-shared-dask-keys.md): Different datasets shared their Dask tasks.
+- [signal-handler-reentry](bug-signal-handler-reentry.md): `exit` and `rename` in a signal handler hung.
+- [silent-loss-in-recovery](bug-silent-loss-in-recovery.md): `pool recover` lost changes silently.
+- [silent-rack](bug-silent-rack.md): A silent rack failed checkpoints and new clients.
+- [skipped-sync-undetected](bug-skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.
+- [stale-file-reads](bug-stale-file-reads.md): File reads missed acknowledged writes.
+- [stale-handle-starvation](bug-stale-handle-starvation.md): Deletions of other arrays starved a long write.
+- [suspension-refuses-reads](bug-suspension-refuses-reads.md): A stall of writes made data unreadable.
+- [two-wrong-clocks](bug-two-wrong-clocks.md): Two wrong clocks expired a valid credential.
+- [unallocated-reserve](bug-unallocated-reserve.md): A full file system stopped a pool or a start.
+- [unfinished-writers](bug-unfinished-writers.md): A missing rank counted as finished.
+- [unmonitored-disk](bug-unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
+- [unsafe-membership-changes](bug-unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
+- [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
+- [xarray-masked-as-nan](bug-xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
+- [xarray-vectorized-point](bug-xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
+- [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
+- [zarr-deletion-without-space](bug-zarr-deletion-without-space.md): Zarr could not free space in a full pool.
+- [zarr-multi-key-updates](bug-zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.
+- [zarr-prefix-listing](bug-zarr-prefix-listing.md): A Zarr array's size included other arrays.
+- [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
+- [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.

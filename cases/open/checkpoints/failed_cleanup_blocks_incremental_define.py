@@ -14,6 +14,8 @@ import epochstore
 from leads_support import IS_CONTROL
 from support import assert_true, retry_call, run_case
 
+# A job must commit within 0.7 s.
+IS_EXCLUSIVE = True
 JOB_COUNT, ROUND_COUNT = 12, 3 if IS_CONTROL else 15
 
 

@@ -1,0 +1,16 @@
+# What the fixes of 0.5.0 cost
+
+Release builds of c6b619c and cdea2cc, alternately and three runs each, on an otherwise idle virtual machine with 32 cores and one disk.
+The first two rows have 216 rank processes, 36 servers and 7.7 GiB. The others are means of sequential Python calls on 20 servers.
+
+| operation | 0.4.0 | with the fixes | likely cause |
+|---|---|---|---|
+| checkpoint | 2.8 to 3.3 s | 2.9 to 3.3 s | |
+| restart on 125 ranks | 2.8 to 3.3 s | 2.7 to 3.1 s | |
+| write of 64 bytes | 1.0 to 1.1 ms | 1.5 to 1.7 ms | the log's watermark is synced before the acknowledgment |
+| checkpoint of 20 tiny variables, defined one by one | 59 to 65 ms | 112 to 133 ms | that, and durable defines |
+| Zarr assignment of one chunk | 2.3 to 3.2 ms | 9.0 to 11.0 ms | the commit is conditional on the array's shape |
+| fsspec `pipe_file` of 100 bytes | 4.7 to 7.1 ms | 12.8 to 13.7 ms | the file is staged and renamed |
+| sequential file read of 4 KiB | 0.013 to 0.019 ms | 0.45 to 0.53 ms | each latest read makes a lookup |
+
+No fix was timed alone, and none on limited links.
