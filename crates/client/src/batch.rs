@@ -7,7 +7,7 @@ use futures::FutureExt;
 
 use crate::array::ArrayWrite;
 use crate::directory::{DIRECTORY_DKEY_COUNT, DIRECTORY_OBJECT};
-use crate::support::run_requests;
+use crate::support::{fetch_current_epoch, run_requests};
 use crate::values::build_put_operation;
 use crate::{Array, Container, Error, Object, Result, Selection};
 
@@ -70,6 +70,12 @@ impl Batch<'_> {
     ) -> Result<&mut Self> {
         self.conditions.push((self.build_key(object, dkey, akey)?, expected_epoch));
         Ok(self)
+    }
+
+    /// Makes the group of `dkey` coordinate the commit, if the batch already has a condition on that dkey.
+    pub fn set_coordinating_dkey(&mut self, dkey: &[u8]) -> &mut Self {
+        self.conditions.sort_by_key(|(key, _)| key.dkey != dkey);
+        self
     }
 
     /// Frees the data of an [`OwnedArray`](crate::OwnedArray), and makes later writes to it fail with
@@ -232,8 +238,12 @@ impl Batch<'_> {
     fn build_validator(&self) -> HandleValidator {
         let (arrays, session) = (self.list_arrays(), self.container.get_session().clone());
         Box::new(move || {
-            let (arrays, epoch) = (arrays.clone(), session.get_clock().max(session.get_seen_epoch()));
-            async move { Ok(validate_arrays(&arrays, epoch).await.map(|()| epoch)?) }.boxed()
+            let (arrays, session) = (arrays.clone(), session.clone());
+            async move {
+                let epoch = fetch_current_epoch(&session).await?;
+                Ok(validate_arrays(&arrays, epoch).await.map(|()| epoch)?)
+            }
+            .boxed()
         })
     }
 

@@ -9,7 +9,7 @@ use epochstore_protocol::{
 use futures::future::try_join;
 
 use crate::pool::ContainerKey;
-use crate::support::{reject_reply, validate_name};
+use crate::support::{fetch_current_epoch, reject_reply, validate_name};
 use crate::{Container, Error, Result};
 
 /// Upper bound of the provisional pins that one snapshot takes. A timeout would count the pauses that expire them.
@@ -132,8 +132,7 @@ impl Container {
         let (pool, session, token) = (self.get_pool(), self.get_session(), draw_random_id()?);
         // The clock is normally above the horizon and every group's last epoch, so that one round both learns and closes
         // the maximum. The order of the two steps is irrelevant: the epoch is chosen after both, while the pin holds.
-        session.refresh_stale_clock().await?;
-        let proposal = session.get_clock().max(session.get_seen_epoch());
+        let proposal = fetch_current_epoch(session).await?;
         let groups = pool.list_groups();
         let close_groups = pool.find_highest_epoch(&groups, GroupRequest::Close(proposal));
         let (horizon, last_epoch) = try_join(self.freeze_horizon(token), close_groups).await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::directory::STAGING_PREFIX;
 
-use epochstore_protocol::{Backoff, NAME_BYTES_MAX, draw_random_id};
+use epochstore_protocol::{Backoff, Epoch, NAME_BYTES_MAX, draw_random_id};
 use epochstore_session::Session;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
@@ -84,6 +84,13 @@ impl RetryTimer {
 /// Runs `requests` with bounded concurrency. Returns their results in order, or the first error.
 pub(crate) async fn run_requests<T>(requests: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
     stream::iter(requests).buffered(REQUEST_CONCURRENCY_MAX).try_collect().await
+}
+
+/// Returns an epoch at the pool time that groups may be asked to close. It asks a server, because the session's estimate
+/// follows a step of the local monotonic clock.
+pub(crate) async fn fetch_current_epoch(session: &Session) -> Result<Epoch> {
+    Box::pin(session.refresh_map()).await?;
+    Ok(session.get_clock().max(session.get_seen_epoch()))
 }
 
 /// Checks the name of a container, snapshot or array.

@@ -231,6 +231,8 @@ impl FileSystem {
             }
             transaction.remove_entry(source_directory, source_name, node)?;
             transaction.put_entry(target_directory, target_name, node)?;
+            // With intents on both the target and the replaced record, two renames could each hold one and block the other.
+            transaction.set_coordinating_key(&target_directory.locate_name(target_name).build_key(target_name));
             transaction.commit().await.and(Ok(unlinked))
         })
         .await

@@ -49,6 +49,11 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Makes the group of a key that has been read coordinate the commit, so that no intent guards that key.
+    pub(crate) fn set_coordinating_key(&mut self, (dkey, _): &Key) {
+        self.batch.set_coordinating_dkey(dkey);
+    }
+
     pub(crate) async fn read_record(&mut self, node: Node) -> Result<Record> {
         decode_record(node, self.read_values(&[node.build_record_key()]).await?[0].as_ref())
     }

@@ -2,6 +2,7 @@
 
 mod api;
 mod checkpoint_model;
+mod clock_step;
 #[path = "../common/mod.rs"]
 pub mod common;
 mod credentials;
