@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use epochstore_client::{Array, ReadPosition};
+use epochstore_client::{Array, Error, ReadPosition};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::context::Context;
@@ -38,17 +38,15 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::List { container, prefix, position } => {
             let (container, position) = (context.open_container(&container).await?, position.into());
             let arrays = container.list_arrays(&prefix, &position).await?.value;
+            let rows = stream::iter(&arrays).map(|array| describe_array(array, &position));
+            let rows: Vec<_> = rows.buffered(SIZE_QUERY_CONCURRENCY_MAX).try_collect().await?;
             if matches!(position, ReadPosition::Latest) {
                 let replacements = container.list_unfinished_replacements().await?;
                 for name in replacements.iter().map(|entry| entry.get_name()).filter(|name| name.starts_with(&prefix)) {
                     writeln!(io::stderr(), "note: a put of {name:?} is unfinished, and its data takes space")?;
                 }
             }
-            let rows = stream::iter(&arrays).map(|array| describe_array(array, &position));
-            print_table(
-                ["NAME", "SHAPE", "ELEMENT_BYTES"],
-                rows.buffered(SIZE_QUERY_CONCURRENCY_MAX).try_collect().await?,
-            )
+            print_table(["NAME", "SHAPE", "ELEMENT_BYTES"], rows.into_iter().flatten().collect())
         }
         Command::Delete { path } => {
             let container = context.open_container(&path.container).await?;
@@ -60,11 +58,16 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     }
 }
 
-async fn describe_array(array: &Array, position: &ReadPosition) -> Result<[String; 3]> {
+/// Returns `None` if `array` has been deleted since the listing. Its size is not read at the listing's epoch, which can
+/// precede acknowledged writes in other groups.
+async fn describe_array(array: &Array, position: &ReadPosition) -> Result<Option<[String; 3]>> {
     let definition = array.get_definition();
     let shape = match is_byte_array(array) {
-        true => array.get_size(position).await?.value.to_string(),
+        true => match array.get_size(position).await {
+            Err(Error::NotFound(_)) if *position == ReadPosition::Latest => return Ok(None),
+            result => result?.value.to_string(),
+        },
         false => definition.get_shape().iter().map(u64::to_string).collect::<Vec<_>>().join("x"),
     };
-    Ok([array.get_name().to_owned(), shape, definition.get_element_bytes().to_string()])
+    Ok(Some([array.get_name().to_owned(), shape, definition.get_element_bytes().to_string()]))
 }
