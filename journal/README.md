@@ -158,10 +158,13 @@ current ones.
 Models found these, as testers or by reading.
 
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
+- [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.
 - [block-identity](bug-block-identity.md): A `with` block was identified only by its thread.
 - [calls-during-exit](bug-calls-during-exit.md): Calls failed in exit handlers.
 - [checkpoint-retains-next-attempt](bug-checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
+- [client-clock-step](bug-client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [client-hangs](bug-client-hangs.md): Two hangs in the Rust API.
+- [concurrent-renames](bug-concurrent-renames.md): Concurrent renames to one name blocked each other.
 - [conditional-checkpoint-changes](bug-conditional-checkpoint-changes.md): Pins, deletions and retention acted on an old listing.
 - [coverage-comparison](bug-coverage-comparison.md): A commit was compared with the wrong checkpoints.
 - [crossing-boxes](bug-crossing-boxes.md): Crossing boxes took quadratic memory.
@@ -177,6 +180,7 @@ Models found these, as testers or by reading.
 - [failed-disk-fills-server](bug-failed-disk-fills-server.md): One failed disk stopped all writes, and a full server stopped rebuild.
 - [false-limit-refusals](bug-false-limit-refusals.md): Limits refused calls that were within them.
 - [file-reservation-after-rollback](bug-file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
+- [flush-lost-in-restore](bug-flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-damage](bug-forgotten-damage.md): Known damage was forgotten before its repair.
 - [fortran-descriptors](bug-fortran-descriptors.md): Fortran calls transferred the wrong elements.
 - [fortran-get-overwrites-halo](bug-fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
