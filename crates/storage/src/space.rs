@@ -17,6 +17,8 @@ const RESERVE_BYTES_MIN: u64 = 4 * SEGMENT_BYTES_MIN as u64;
 const RESERVE_DIVISOR: u64 = 32;
 const FILE_SYSTEM_RESERVE_BYTES_MIN: u64 = 32 << 20;
 const FILE_SYSTEM_RESERVE_BYTES_MAX: u64 = 2 << 30;
+/// The part of a file system's reserve that never becomes free segments, because the pool service's files need it.
+const UNALLOCATED_BYTES_MIN: u64 = FILE_SYSTEM_RESERVE_BYTES_MIN / 2;
 /// Upper bound of the estimated count of targets on one file system.
 const SHARING_TARGET_COUNT_MAX: u64 = 32;
 /// A file system with room for this many times a target's data is not short because of a pool, however full it is.
@@ -143,7 +145,7 @@ impl Space {
         let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
         capacity_bytes
             .saturating_sub(self.used_bytes + self.free_bytes + RESERVE_BYTES_MIN)
-            .min(self.file_system.available_bytes)
+            .min(self.file_system.available_bytes.saturating_sub(UNALLOCATED_BYTES_MIN))
     }
 
     fn get_file_system_reserve(&self) -> u64 {
