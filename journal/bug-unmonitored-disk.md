@@ -9,13 +9,13 @@ two failures, after which data was unreadable. `pool scrub` and a start on a hun
 disk's return read only its superblock.
 
 **Fix.** Failing reads suspend the last disk too, which marks the server down, as stalled reads do. A disk returns only
-when the failed reads succeed. Failures within a single block do not suspend it. A requested scrub fails when its server
+when the failed reads, or [a sample](bug-bad-sectors-suspend-disk.md), succeed. Failures within a single block do not suspend it. A requested scrub fails when its server
 is marked down, and a start gives up on any disk after 30 s without progress.
 
 **Rejected.** Exiting at a read failure: a short outage of shared storage would end every server, whereas a suspension
 ends by itself.
 
-**Cost and limits.** A disk with 32 adjacent unreadable records stays out of service until a restart. A server whose
+**Cost and limits.** A server whose
 disks all hang for 30 s at its start exits.
 
 **Tests.** Cases unreadable_only_disk_reported_healthy, hung_only_disk_reported_healthy,

@@ -83,9 +83,21 @@ impl Target {
         self.probe_reads()
     }
 
-    /// Reads the superblock, and repeats the reads that made the device count as unreadable. It blocks.
+    /// Clears the read failure if a sample of all blocks in use is readable. It blocks.
+    pub fn recheck_read_failure(&self) -> Result<()> {
+        if self.shared.is_sample_readable() {
+            self.shared.reader.clear_failure();
+        }
+        self.get_read_failure().map_or(Ok(()), Err)
+    }
+
+    /// Reads the superblock, and either the blocks that made the device count as unreadable or a sample. It blocks.
     pub fn probe_reads(&self) -> Result<()> {
-        self.shared.reader.repeat_failed_reads()?;
+        if let Err(error) = self.shared.reader.repeat_failed_reads()
+            && !self.shared.is_sample_readable()
+        {
+            return Err(error);
+        }
         read_superblock(&self.shared.disk).map(drop)
     }
 }

@@ -33,6 +33,7 @@ mod pacing;
 mod read_cache;
 mod read_monitor;
 mod read_request;
+mod read_sample;
 mod read_scheduler;
 mod reader;
 mod recovery;

@@ -21,7 +21,7 @@ pub struct ReadMonitor {
     pub busy_since: Option<Instant>,
     /// The reads that have failed since the last success, by their slot and offset.
     failed_locations: HashMap<(u32, u32), Location>,
-    /// The locations that caused the last `failure`. The device works again only if it can read them.
+    /// The locations that caused the last `failure`.
     pub unreadable_locations: Vec<Location>,
     failure: Option<Error>,
 }
@@ -51,9 +51,14 @@ impl ReadMonitor {
 
     /// Returns the reads that the caller must abort with `refusal`.
     pub fn set_refusal(&mut self, refusal: Option<Error>) -> Vec<AbortHandle> {
-        (self.refusal, self.failure) = (refusal, None);
-        self.failed_locations.clear();
+        self.refusal = refusal;
+        self.clear_failure();
         if self.refusal.is_some() { std::mem::take(&mut self.abort_handles) } else { Vec::new() }
+    }
+
+    pub fn clear_failure(&mut self) {
+        self.failure = None;
+        self.failed_locations.clear();
     }
 
     pub fn record_result(&mut self, slot: u32, span: Span, result: Result<(), &Error>) {

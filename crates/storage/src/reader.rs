@@ -98,6 +98,10 @@ impl Reader {
         self.0.monitor.lock().get_failure()
     }
 
+    pub fn clear_failure(&self) {
+        self.0.monitor.lock().clear_failure();
+    }
+
     pub fn check_refusal(&self) -> Result<()> {
         self.0.monitor.lock().check_refusal()
     }

@@ -20,6 +20,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const FAULT_CHECK_COUNT: u32 = 3;
 /// The time for that probe.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The time for the sample that distinguishes bad sectors from an unreadable device.
+const READ_SAMPLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A device works again after this many consecutive probes that take less than a suspension does.
 const RECOVERY_CHECK_COUNT: u32 = 2;
 /// The fragments of a suspended device are rebuilt after this long.
@@ -107,6 +109,10 @@ impl Devices {
                 let describe_stall = |stall| Error::Io(format!("the device has made no progress for {stall:.1?}"));
                 target.get_read_failure().or(stall.map(describe_stall))
             };
+            if check_count + 1 == FAULT_CHECK_COUNT && target.get_read_failure().is_some() {
+                // After a timeout the failure remains.
+                let _ = timeout(READ_SAMPLE_TIMEOUT, run_probe(target, Target::recheck_read_failure)).await;
+            }
             // The pool's failure detector judges a stall of all devices, because only other servers can be compared then.
             let is_suspected = target.get_read_failure().is_some()
                 || find_fault().is_some() && self.has_other_working_device(index).await;

@@ -98,3 +98,17 @@ fn a_probe_fails_while_the_blocks_of_a_read_failure_are_unreadable_and_one_block
     set_read_error(&target, None);
     assert_eq!(target.probe_device(), Ok(()));
 }
+
+#[test]
+fn a_small_range_of_bad_sectors_is_no_device_failure() {
+    let (fixture, count) = (Fixture::new(), 1000);
+    let target = open_with_error(&fixture, None).unwrap();
+    store_fragments(&target, 0..count, 1500);
+    for (bad_bytes, is_readable) in [(100 << 10, true), (MIB as u64, false)] {
+        set_read_error(&target, Some((FileId::Segment(0), 400 << 10..(400 << 10) + bad_bytes, Errno::IO)));
+        (0..count).for_each(|number| drop(read_fragment(&target, number)));
+        assert!(target.get_read_failure().is_some());
+        assert_eq!(target.probe_reads().is_ok(), is_readable);
+        assert_eq!(target.recheck_read_failure().is_ok(), is_readable);
+    }
+}
