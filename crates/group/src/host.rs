@@ -245,6 +245,8 @@ impl GroupHost {
         }
         let replicated = placement.list_replicated_groups(self.context.options.instance.server);
         self.context.set_placement(placement);
+        // The map may follow `pool recover --accept-loss`, which clears the log positions of idle groups too.
+        self.context.pool.invalidate_position_reports();
         let mut groups: BTreeSet<GroupId> = replicated.into_iter().filter(|group| self.is_hosted(*group)).collect();
         groups.extend(self.groups.keys());
         for group in groups {

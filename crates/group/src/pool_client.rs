@@ -51,6 +51,8 @@ pub(crate) struct PoolClient {
     ready: Vec<(u64, PoolRequest)>,
     in_flight: BTreeMap<RequestKind, u64>,
     last_token: u64,
+    /// Replies up to this token confirm no log position.
+    last_invalidated_token: u64,
 }
 
 impl PoolClient {
@@ -66,6 +68,12 @@ impl PoolClient {
         if let Some(reports) = self.position_reports.take_due_reports(now) {
             self.submit_request(RequestKind::PositionReport, |_| PoolRequest::ReportLogPositions(reports));
         }
+    }
+
+    /// Distrusts all confirmations of log positions so far, and that of the report in flight.
+    pub fn invalidate_position_reports(&mut self) {
+        self.position_reports.forget_positions();
+        self.last_invalidated_token = self.last_token;
     }
 
     pub fn request_swap(&mut self, swap: ConfigurationSwap) {
@@ -182,7 +190,7 @@ impl PoolClient {
             Ok(PoolReply::Containers(records)) => PoolUpdate::NewestSnapshot(NewestSnapshot::find_in(&records)),
             Ok(PoolReply::UsageRecorded(reports)) => PoolUpdate::UsageRecorded(reports),
             Ok(PoolReply::LogPositions(positions)) => PoolUpdate::LogPositions(positions),
-            Ok(PoolReply::LogPositionsRecorded(reports)) => {
+            Ok(PoolReply::LogPositionsRecorded(reports)) if token > self.last_invalidated_token => {
                 self.position_reports.confirm_reports(&reports);
                 PoolUpdate::Nothing
             }

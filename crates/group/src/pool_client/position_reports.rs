@@ -28,6 +28,11 @@ impl PositionReports {
         }
     }
 
+    /// Makes the next position of each group count as new.
+    pub(super) fn forget_positions(&mut self) {
+        self.latest.clear();
+    }
+
     pub fn get_deadline(&self) -> Option<Duration> {
         (!self.unrecorded.is_empty()).then_some(self.due_time)
     }

@@ -162,9 +162,12 @@ impl PoolState {
         self.containers.get_catalog_mut().mark_voters(servers, is_lagging);
     }
 
-    /// Lets each group adopt a log that is shorter than it has reported.
+    /// Lets each group adopt a log that is shorter than it has reported. The new map makes serving leaders report again.
     pub(crate) fn forget_log_positions(&mut self) {
         self.log_positions.clear();
+        if let Some(servers) = &mut self.servers {
+            servers.advance_version();
+        }
     }
 
     pub(crate) fn export_history(&self) -> StoredHistory {

@@ -291,6 +291,11 @@ impl ServerTable {
         down_count < down_count_max && reachable_count > UP_COUNT_MIN
     }
 
+    /// Issues a map version that changes no entry.
+    pub fn advance_version(&mut self) {
+        Arc::make_mut(&mut self.map).version = self.get_next_version();
+    }
+
     fn get_next_version(&self) -> MapVersion {
         MapVersion(self.map.version.0.saturating_add(1))
     }
