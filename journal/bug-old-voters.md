@@ -28,6 +28,8 @@ The same holds for one marked voter, two old disks and two missing voters.
 
 **Cost.** A snapshot, checkpoint or failover waits for the slowest of five voters instead of the third, and up to 2 s once for a silent
 one. A slow voter is therefore replaced. Each server rewrites its catalog up to 3 s after such a change. Not measured.
+A pool of five that is stopped one server after another marks the first two, and needs the other three to start
+(`sequential_stop_needs_last_server`). The four disks that answer equal those of `old_voters_lose_container`, where a start loses data.
 
 **Tests.** `nodes: old_state::`, `pool_service_files_that_are_older_than_the_indexes_need_consent`, and the cases `old_voters_lose_container`, `one_old_disk_revives_replaced_voters`,
 `deposed_leader_log_revives_old_voters`, `recover_accepts_deposed_leader_log`, `stale_voter_converts_minority`,

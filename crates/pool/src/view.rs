@@ -86,6 +86,12 @@ pub(crate) struct Update {
     source: Option<Box<(Origin, History)>>,
 }
 
+impl Update {
+    pub fn get_history(&self) -> Option<&History> {
+        self.source.as_deref().map(|(_, history)| history)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum CatalogUpdate {
     Delta(Box<CatalogDelta>, Arc<BTreeMap<ContainerId, Quota>>),

@@ -14,12 +14,13 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use epochstore_protocol::Error;
+use epochstore_protocol::{Error, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::divergence::HistoryComparisons;
 use super::quorum_loss::is_superseded;
 use super::state_machine::replay_log;
 use super::survey::SurveyResults;
@@ -131,7 +132,8 @@ fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publica
         || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
 }
 
-pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Comparison {
+pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Comparison> {
+    let mut histories = HistoryComparisons::new(voter.id);
     let mut membership = voter.store.get_membership();
     // If this voter was the leader, the others need not wait for it.
     let failed_leader = voter.store.get_vote().filter(|vote| vote.leader_id.node_id == voter.id);
@@ -153,6 +155,8 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
         let statuses = || answers.values().flatten();
         let longest = statuses().max_by_key(|status| status.last_log_id).expect("the answers include this voter");
         let coverage = assess_coverage(voter.id, &membership, &answers);
+        let has_same_history =
+            coverage != Coverage::Insufficient && histories.verify_history(node, &membership, &answers).await?;
         let is_verified = coverage == Coverage::RunningQuorum || voter.is_start_forced.load(Ordering::Relaxed);
         if !is_verified
             && coverage != Coverage::Insufficient
@@ -190,6 +194,9 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
         let cause = match coverage {
             Coverage::Insufficient => "most voters do not answer or have no state".to_owned(),
             _ if is_superseded(node, voter) => "`pool recover` has replaced this voter".to_owned(),
+            _ if !has_same_history => "too few voters confirm that they have this voter's history; start the other \
+                servers, and erase those that a restoration or an accepted loss has left out"
+                .to_owned(),
             _ if !has_committed_entry || missing_change.is_some() => {
                 let change = missing_change.as_deref().unwrap_or("a server's map or catalog");
                 format!("the logs of the voters that answer are older than {change}; {LOSS_ADVICE}")
@@ -207,7 +214,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
                 *voter.wait_cause.lock() = None;
                 let vote =
                     statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });
-                return Comparison { vote, last_log_id: longest.last_log_id };
+                return Ok(Comparison { vote, last_log_id: longest.last_log_id });
             }
         };
         let missing = membership.voter_ids().filter(|id| !answers.contains_key(id));
@@ -231,7 +238,8 @@ pub(super) async fn wait_for_required_log(node: &Arc<Node>, voter: &Voter) {
     let repeat_comparison = async {
         loop {
             sleep(GRACE_PERIOD).await;
-            let last_log_id = compare_voters(node, voter).await.last_log_id;
+            // The registration refuses a server of another history.
+            let Ok(Comparison { last_log_id, .. }) = compare_voters(node, voter).await else { continue };
             let mut required_log = voter.required_log.lock();
             *required_log = last_log_id.min(*required_log);
         }

@@ -16,7 +16,7 @@ use crate::view::{BranchedVersions, Origin};
 
 /// Upper bound of the connections that are open at once.
 pub(super) const SURVEY_COUNT_MAX: usize = 128;
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// One more than the three servers that can be marked down in a small pool and the two that can have old disks.
 const ANSWER_COUNT_MIN: usize = 6;
 

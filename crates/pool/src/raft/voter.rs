@@ -200,7 +200,7 @@ impl Voter {
 
     async fn run_raft(&self, node: &Arc<Node>, kind: StartKind) -> Result<()> {
         if let StartKind::Restart | StartKind::Survivor = kind {
-            let comparison = recovery::compare_voters(node, self).await;
+            let comparison = recovery::compare_voters(node, self).await?;
             *self.required_log.lock() = comparison.last_log_id;
             self.store.rewrite_file(comparison.vote).await.map_err(convert_store_error)?;
         }

@@ -1,0 +1,67 @@
+//! Keeps a restarted voter out of Raft if its catalog belongs to another history than those of most voters.
+//!
+//! Raft compares only terms and indexes, so it would elect a log that a restoration or an accepted loss has discarded.
+//! Catalogs have only committed changes, so of any two in one history, one continues the other.
+
+use std::collections::BTreeMap;
+
+use epochstore_protocol::{Error, Result};
+use futures::future::join_all;
+
+use super::recovery::Answers;
+use super::survey::{SURVEY_TIMEOUT, Survey};
+use super::{Membership, VoterId, is_quorum};
+use crate::message::{PeerRequest, call_peer};
+use crate::node::Node;
+use crate::view::Update;
+
+/// Whether each compared voter has the history of this one.
+pub(super) struct HistoryComparisons(BTreeMap<VoterId, bool>);
+
+impl HistoryComparisons {
+    pub fn new(own_id: VoterId) -> Self {
+        Self([(own_id, true)].into())
+    }
+
+    /// Returns whether a majority is known to have this voter's history. Fails if a majority has another.
+    pub async fn verify_history(&mut self, node: &Node, membership: &Membership, answers: &Answers) -> Result<bool> {
+        if !self.has_quorum(membership, true) {
+            let peers = answers.iter().filter(|(id, status)| status.is_some() && !self.0.contains_key(id));
+            let peers = peers.filter_map(|(id, _)| Some((*id, membership.get_node(id)?.address.clone())));
+            let calls = Vec::from_iter(peers)
+                .into_iter()
+                .map(|(id, address)| async move { Some((id, has_same_history(node, &address).await.ok()?)) });
+            self.0.extend(join_all(calls).await.into_iter().flatten());
+        }
+        if self.has_quorum(membership, false) {
+            return Err(Error::Corrupt(format!(
+                "this server has catalog_version={}, which the pool service of most voters has not issued; they continue \
+                 from a backup or an accepted loss: restore their disks, or erase this server's directories",
+                node.view.get_versions().catalog
+            )));
+        }
+        // The operator may still restore a diverged voter.
+        self.0.retain(|_, is_same| *is_same);
+        Ok(self.has_quorum(membership, true))
+    }
+
+    fn has_quorum(&self, membership: &Membership, is_same: bool) -> bool {
+        is_quorum(membership, |id| self.0.get(&id) == Some(&is_same))
+    }
+}
+
+async fn has_same_history(node: &Node, address: &str) -> Result<bool> {
+    let Survey { known: other, .. } = call_peer(&node.connector, address, &PeerRequest::Survey, SURVEY_TIMEOUT).await?;
+    let publication = node.view.get_state().publication.clone();
+    let own = publication.get_branched_versions();
+    if own.catalog_branch == other.catalog_branch {
+        return Ok(true);
+    }
+    if other.versions.catalog <= own.versions.catalog {
+        return Ok(publication.get_history().contains_catalog(other.versions.catalog, other.catalog_branch));
+    }
+    let request = PeerRequest::GetUpdate(own.versions);
+    let update: Update = call_peer(&node.connector, address, &request, SURVEY_TIMEOUT).await?;
+    let history = update.get_history().ok_or_else(|| Error::Unavailable(format!("server {address} has restarted")))?;
+    Ok(history.contains_catalog(own.versions.catalog, own.catalog_branch))
+}
