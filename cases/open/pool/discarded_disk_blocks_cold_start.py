@@ -48,9 +48,14 @@ def check_behaviour(pool):
     servers.start_servers(range(pool.server_count))
     result = pool.run_command("wait", "--timeout", 45, check=False)
     cause = servers.read_log(1).rpartition("cause=")[2][:170].strip()
-    assert_true(result.returncode == 0, f"the pool does not start, servers {servers.list_exited_servers()} exited, cause={cause}")
+    assert_true(
+        result.returncode == 0,
+        f"the pool does not start, servers {servers.list_exited_servers()} exited, cause={cause}",
+    )
     with ThreadPoolExecutor(ARRAY_COUNT) as executor:
-        results = executor.map(lambda index: pool.run_command("get", f"run/array-{index}", check=False), range(ARRAY_COUNT))
+        results = executor.map(
+            lambda index: pool.run_command("get", f"run/array-{index}", check=False), range(ARRAY_COUNT)
+        )
     wrong_texts = [result.stdout or result.stderr[:25] for result in results if result.stdout != "current"]
     assert_true(
         not wrong_texts,

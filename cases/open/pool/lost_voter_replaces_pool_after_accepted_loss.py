@@ -37,7 +37,9 @@ def check_behaviour(pool):
     servers.start_servers(range(LOST_INDEX))
     time.sleep(7)
     address = servers.load_configuration(LOST_INDEX)["listen"]
-    pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--lost", address, "--accept-loss")
+    pool.run_command(
+        "pool", "recover", "--pool", pool.directory / "server-key.toml", "--lost", address, "--accept-loss"
+    )
     pool.run_command("wait", "--timeout", 90)
     pool.run_command("container", "create", "new")
     pool.run_command("put", "new/array", "-", input="current")

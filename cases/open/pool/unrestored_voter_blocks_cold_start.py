@@ -39,7 +39,9 @@ def check_behaviour(pool):
         shutil.rmtree(directories[UNRESTORED_INDEX])
     servers.start_servers(range(pool.server_count))
     result = pool.run_command("wait", "--timeout", 45, check=False)
-    assert_true(result.returncode == 0, f"servers {servers.list_exited_servers()} exited, and `wait` gives {result.stderr!r}")
+    assert_true(
+        result.returncode == 0, f"servers {servers.list_exited_servers()} exited, and `wait` gives {result.stderr!r}"
+    )
     assert_true(pool.run_command("get", "new/array").stdout == "current", "the array has wrong contents")
     return "the pool serves the acknowledged array"
 

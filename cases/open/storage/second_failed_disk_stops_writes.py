@@ -27,8 +27,12 @@ def check_behaviour(pool):
         pool.run_command("wait", "--all-up", "--timeout", 30, check=False)
     status = pool.get_status()
     summary = f"health={status['health']}, states {[server['state'] for server in status['servers'][:2]]}"
-    retry_call(lambda: write_checkpoint(run, step + 1, 4 * MIB), f"{summary}; a checkpoint of 4 MiB", timeout_seconds=40)
-    assert_true(pool.run_command("wait", "--timeout", 90, check=False).returncode == 0, f"{summary}; rebuild does not finish")
+    retry_call(
+        lambda: write_checkpoint(run, step + 1, 4 * MIB), f"{summary}; a checkpoint of 4 MiB", timeout_seconds=40
+    )
+    assert_true(
+        pool.run_command("wait", "--timeout", 90, check=False).returncode == 0, f"{summary}; rebuild does not finish"
+    )
     return summary
 
 
