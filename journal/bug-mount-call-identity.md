@@ -9,7 +9,7 @@
 descriptor was ignored, and i386 call numbers were read as native ones.
 
 **Fix.** A call is identified only if its descriptor has the request's inode. A request continues it only with the same
-number, arguments and file position. A read of `/proc` waits out a lack of descriptors or memory. i386 calls are translated.
+number and arguments, and unless the file position shows that it has returned. A read of `/proc` waits out a lack of descriptors or memory. i386 calls are translated.
 
 **Limit.** If a buffer becomes unreadable after the mount has copied it, the call returns a short count, but all of it is stored.
 

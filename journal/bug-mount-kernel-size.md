@@ -12,7 +12,7 @@ truncates to its own size, which the mount recognized only if it had seen that w
 **Fix.** Before it answers `lseek`, `fsync` or a first `open`, the mount raises the kernel's size with a notification. To
 lower it, the mount makes the kernel ignore all replies in flight, and calls `statx` on the file until the cached size is
 right. That thread has no descriptor of `/dev/fuse`, so it cannot keep a killed mount's connection open. Reads and
-`copy_file_range` raise the size too. A truncation to a possible size of the kernel changes nothing unless the caller is in
+`copy_file_range` raise the size too. A truncation to a possible size of the kernel changes only the time unless the caller is in
 `ftruncate`. Failing `lseek` after each truncation was rejected, because few programs repeat it.
 
 **Limit.** The kernel ends an AIO read or a `copy_file_range` that starts at or above its size without any request, and

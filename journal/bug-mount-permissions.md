@@ -13,7 +13,7 @@ bit is checked inside the transaction that removes the name. Set-ID bits are cle
 also by the libraries' appends and truncations.
 
 **Limit.** For a caller in another PID namespace, supplementary groups are unknown, so the repeated check accepts the group's
-bits or the others'.
+bits or the others'. Its capabilities are unknown too, and count as none after another host has changed the permissions.
 
 **Cost.** One lookup per unprivileged write, and with `--allow-other` per unprivileged removal or rename.
 

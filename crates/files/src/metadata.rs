@@ -1,5 +1,6 @@
 //! Reads and changes the size, times and permissions of a node.
 
+use std::sync::OnceLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -128,9 +129,13 @@ impl FileSystem {
         time: Option<ModificationTime>,
         update: impl Fn(&mut Record),
     ) -> Result<Versioned<Record>> {
+        let (keys, start_epoch) = ([node.build_record_key(), node.build_time_key()], OnceLock::new());
         self.retry_conflicts(|| async {
             let mut transaction = self.begin_transaction()?;
-            let StoredRecord { value: old_record, write_epoch, read_epoch } = self.read_record(node).await?;
+            let Versioned { epoch, value: values } = self.read_values(&keys).await?;
+            let start_epoch = *start_epoch.get_or_init(|| epoch);
+            let StoredRecord { value: old_record, write_epoch, read_epoch } =
+                StoredRecord::decode(node, epoch, values[0].as_ref())?;
             // The root has no record until its first change.
             transaction.require_value(&node.build_record_key(), (write_epoch != Epoch::ZERO).then_some(write_epoch))?;
             let mut record = old_record.clone();
@@ -138,10 +143,12 @@ impl FileSystem {
             if record != old_record {
                 transaction.put_value(&node.build_record_key(), &record)?;
             }
-            if let Some(time) = time {
-                transaction.put_time(&node.build_time_key(), time)?;
-            }
-            let epoch = if record != old_record || time.is_some() { transaction.commit().await? } else { read_epoch };
+            let has_put_time = match time {
+                Some(None) => transaction.advance_time(&keys[1], values[1].as_ref(), start_epoch)?,
+                Some(explicit_time) => transaction.put_time(&keys[1], explicit_time).and(Ok(true))?,
+                None => false,
+            };
+            let epoch = if record != old_record || has_put_time { transaction.commit().await? } else { read_epoch };
             Ok(Versioned { epoch, value: record })
         })
         .await

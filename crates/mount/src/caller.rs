@@ -2,8 +2,10 @@
 //!
 //! The caller is blocked until the reply, so its system call cannot change meanwhile.
 
+use std::ffi::OsStr;
 use std::io;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -43,6 +45,14 @@ pub(crate) enum RenameCall {
     Identified([(usize, Vec<u8>); 2]),
 }
 
+impl RenameCall {
+    /// Returns the last component of the source's path, and of the target's.
+    pub(crate) fn get_final_names(&self) -> Option<[&OsStr; 2]> {
+        let Self::Identified(paths) = self else { return None };
+        Some(paths.each_ref().map(|(_, path)| Path::new(OsStr::from_bytes(path)).file_name().unwrap_or_default()))
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct SystemCall {
     /// -1 for a page fault outside any system call.
@@ -66,8 +76,11 @@ pub(crate) struct WriteCall {
 }
 
 impl WriteCall {
-    pub(crate) fn is_same_call(&self, later: &Self) -> bool {
-        self.system_call == later.system_call && (later.has_other_target || self.position == later.position)
+    /// If this call had returned after its requests below `offset`, it would have left that position. Any other position
+    /// is its initial one, or that of a descriptor which has replaced the call's, as with `dup2`.
+    pub(crate) fn is_same_call(&self, later: &Self, offset: u64) -> bool {
+        let has_returned = !later.has_other_target && later.position == Some(offset) && self.position != Some(offset);
+        self.system_call == later.system_call && !has_returned
     }
 }
 
@@ -268,4 +281,23 @@ fn find_mapping_permissions(mappings: &str, number: INodeNo) -> Vec<&str> {
         (fields.nth(2)?.parse() == Ok(number.0)).then_some(permissions)
     });
     permissions.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_descriptor_continues_the_call() {
+        let build_call = |position| WriteCall {
+            thread_id: 1,
+            flags: 0,
+            source: WriteSource::Descriptor,
+            has_other_target: false,
+            system_call: SystemCall { number: libc::SYS_write, arguments: [0; 6], word_bytes: 8 },
+            position: Some(position),
+        };
+        let results = [6, 0, 4096].map(|position| build_call(6).is_same_call(&build_call(position), 4096));
+        assert_eq!(results, [true, true, false]);
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochstore_files::{FILE_BYTES_MAX, File, FileSystem, Node, ObservedNode};
+use epochstore_files::{AttributeChanges, FILE_BYTES_MAX, File, FileSystem, Node, ObservedNode};
 use fuser::asynchronous::Result;
 use fuser::{Errno, FileAttr, FileHandle, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
@@ -53,6 +53,8 @@ pub(crate) struct Inode {
     pub(crate) time_lock: tokio::sync::RwLock<()>,
     /// Concurrent reloads of the kernel's size would make it ignore each other's replies.
     pub(crate) size_reload_lock: tokio::sync::Mutex<()>,
+    /// The file's alias resolves while a reload holds a clone of this.
+    pub(crate) alias_token: Arc<()>,
     open_state: Mutex<OpenState>,
     /// Held during the periodic tasks, so that an outage does not accumulate them.
     expiry_lock: tokio::sync::Mutex<()>,
@@ -98,6 +100,7 @@ impl Inode {
             has_changed_permissions: AtomicBool::new(false),
             time_lock: Default::default(),
             size_reload_lock: Default::default(),
+            alias_token: Arc::default(),
             open_state: Mutex::default(),
             expiry_lock: Default::default(),
             size_refresh_lock: Default::default(),
@@ -241,6 +244,15 @@ impl Inode {
         }
         *self.attributes.lock() = Some((read_time, attributes));
         Ok(attributes)
+    }
+
+    /// Precedes [`Self::announce_attributes`] for the reply to this mount's `changes`, which the kernel always applies.
+    pub(crate) fn record_own_permissions(&self, read_time: Instant, changes: AttributeChanges) {
+        if let Some((_, attributes)) = self.attributes.lock().as_mut().filter(|(time, _)| *time <= read_time) {
+            attributes.perm = changes.mode.unwrap_or(attributes.perm);
+            attributes.uid = changes.user_id.unwrap_or(attributes.uid);
+            attributes.gid = changes.group_id.unwrap_or(attributes.gid);
+        }
     }
 
     /// Returns the latest attributes, if the kernel may still have another mode, owner or group.

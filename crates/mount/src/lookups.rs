@@ -24,8 +24,14 @@ const HISTORY_LIFETIME: Duration = Duration::from_secs(3600);
 #[derive(Default)]
 pub(crate) struct LookupHistory {
     last_lookups: Mutex<HashMap<u32, Lookup>>,
-    /// When an open has returned `ESTALE`, unless its repetition has followed.
-    stale_open_times: Mutex<HashMap<u32, Instant>>,
+    stale_opens: Mutex<HashMap<u32, StaleOpen>>,
+}
+
+/// An open that has returned `ESTALE`, and whose repetition has not followed.
+struct StaleOpen {
+    time: Instant,
+    /// Whether a lookup has failed since. That ends the repetition, unless it goes on to create the file.
+    has_failed_lookup: bool,
 }
 
 struct Lookup {
@@ -34,17 +40,27 @@ struct Lookup {
     name: OsString,
     node: Node,
     rename_call: Option<RenameCall>,
+    /// Whether a lookup of the rename's target has failed on account of this one.
+    has_refused_target: bool,
 }
 
 impl LookupHistory {
     /// Returns whether `ESTALE` may make the kernel repeat this thread's open. It does so only once.
-    pub(crate) fn request_open_retry(&self, context: &RequestContext) -> bool {
-        let mut times = self.stale_open_times.lock();
-        times.remove(&context.pid()).is_none() && times.insert(context.pid(), Instant::now()).is_none()
+    pub(crate) fn request_open_retry(&self, thread_id: u32, is_creation: bool) -> bool {
+        let mut stale_opens = self.stale_opens.lock();
+        let is_repetition = stale_opens.remove(&thread_id).is_some_and(|open| is_creation || !open.has_failed_lookup);
+        if !is_repetition {
+            stale_opens.insert(thread_id, StaleOpen { time: Instant::now(), has_failed_lookup: false });
+        }
+        !is_repetition
+    }
+
+    fn record_failed_lookup(&self, thread_id: u32) {
+        self.stale_opens.lock().entry(thread_id).and_modify(|open| open.has_failed_lookup = true);
     }
 
     pub(crate) fn finish_open(&self, context: &RequestContext) {
-        self.stale_open_times.lock().remove(&context.pid());
+        self.stale_opens.lock().remove(&context.pid());
     }
 
     /// Returns the node that the kernel takes a removal or a replacement of `name` to destroy.
@@ -55,7 +71,7 @@ impl LookupHistory {
 
     pub(crate) fn remove_expired_entries(&self) {
         self.last_lookups.lock().retain(|_, lookup| lookup.time.elapsed() < HISTORY_LIFETIME);
-        self.stale_open_times.lock().retain(|_, time| time.elapsed() < HISTORY_LIFETIME);
+        self.stale_opens.lock().retain(|_, open| open.time.elapsed() < HISTORY_LIFETIME);
     }
 }
 
@@ -70,18 +86,21 @@ impl MountState {
         let mut previous = last_lookups.lock().remove(&context.pid());
         let rename_call = if self.is_snapshot() { None } else { find_rename_call(context, &self.blocking_calls).await };
         for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
-            let node = self.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error)?;
+            let result = self.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error);
+            let node = result.inspect_err(|_| self.lookup_history.record_failed_lookup(context.pid()))?;
+            let final_names = rename_call.as_ref().and_then(RenameCall::get_final_names);
             let is_moved_source = |source: &mut Lookup| {
                 source.node == node
                     && (source.parent != parent || source.name != name)
                     && rename_call.is_some()
                     && source.rename_call == rename_call
+                    && final_names.is_none_or(|names| names == [&source.name, name])
             };
             if let Some(source) = previous.take_if(is_moved_source) {
                 // For a target that equals the source, the kernel would return success without a request. `ESTALE` makes it
                 // repeat the call, or for a cached name first this lookup. Another call may fail only once.
-                if rename_call != Some(RenameCall::Possible) {
-                    last_lookups.lock().insert(context.pid(), source);
+                if rename_call != Some(RenameCall::Possible) && !source.has_refused_target {
+                    last_lookups.lock().insert(context.pid(), Lookup { has_refused_target: true, ..source });
                 }
                 return Err(Errno::ESTALE);
             }
@@ -89,8 +108,8 @@ impl MountState {
             let inode = &reference.inode;
             let has_new_parent = std::mem::replace(&mut *inode.parent.lock(), parent) != parent;
             let has_had_name = !std::mem::replace(&mut *inode.name.lock(), name.into()).is_empty();
-            if has_new_parent && has_had_name && matches!(rename_call, Some(RenameCall::Identified(_))) {
-                // During a rename the kernel cannot move its cached name of a directory, and would fail.
+            if has_new_parent && has_had_name && final_names.is_some_and(|names| names.contains(&name)) {
+                // During a rename's final lookups the kernel cannot move its cached name of a directory, and would fail.
                 self.replace_directory_id(node);
             }
             let attributes = match self.get_cached_attributes(inode).await {
@@ -99,11 +118,35 @@ impl MountState {
             };
             // All threads outside this PID namespace have the id 0.
             if context.pid() != 0 && (rename_call.is_some() || node.get_kind() == NodeKind::Directory) {
-                let lookup = Lookup { time: Instant::now(), parent, name: name.into(), node, rename_call };
+                let lookup = Lookup {
+                    time: Instant::now(),
+                    parent,
+                    name: name.into(),
+                    node,
+                    rename_call,
+                    has_refused_target: false,
+                };
                 last_lookups.lock().insert(context.pid(), lookup);
             }
             return Ok((attributes, reference));
         }
         Err(Errno::ESTALE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_lookup_ends_the_repetition_of_an_open_but_not_of_a_creation() {
+        let history = LookupHistory::default();
+        assert!(history.request_open_retry(1, false));
+        history.record_failed_lookup(1);
+        assert!(history.request_open_retry(1, false));
+        assert!(!history.request_open_retry(1, false));
+        assert!(history.request_open_retry(1, true));
+        history.record_failed_lookup(1);
+        assert!(!history.request_open_retry(1, true));
     }
 }

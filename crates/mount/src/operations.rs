@@ -155,10 +155,12 @@ impl Operations {
     }
 
     /// After a failed write of AIO or io_uring, which it may never have sent, the kernel truncates to its own size. That
-    /// must not erase other hosts' writes, so a truncation that may be this one changes nothing.
-    async fn confirm_size(&self, inode: &Inode, size: u64) -> Result<AttrResponse> {
+    /// must not erase other hosts' writes, so a truncation that may be this one changes only the modification time.
+    async fn confirm_size(&self, context: &RequestContext, inode: &Inode, size: u64) -> Result<AttrResponse> {
         let attributes = self.state.read_attributes(inode).await?;
         if attributes.size == size {
+            let changes = AttributeChanges { modification_time: Some(SystemTime::now()), ..Default::default() };
+            self.state.file_system.set_attributes(inode.node, changes).await.map_err(report_error)?;
             return Ok(AttrResponse::new(get_lifetime(&attributes), attributes));
         }
         print_error(format_args!(
@@ -168,7 +170,9 @@ impl Operations {
             attributes.size
         ));
         if attributes.size < size {
-            return Err(Errno::ESTALE);
+            // If the kernel has already applied the smaller size, a repeated `ftruncate` differs from it.
+            self.state.synchronize_size(context, inode, || true).await?;
+            return Err(if inode.kernel_size.lock().is_candidate(size) { Errno::ESTALE } else { Errno::EINTR });
         }
         // A repeated `ftruncate` then differs from the kernel's size.
         inode.raise_size_during_write(attributes.size).await?;
@@ -226,6 +230,10 @@ impl AsyncFilesystem for Operations {
     }
 
     async fn lookup(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+        if let Some(inode) = self.state.resolve_alias(context, name) {
+            let reference = self.state.add_reference(inode.node)?;
+            return Ok(build_entry(run_query(context, self.state.read_attributes(&inode)).await?, reference));
+        }
         let (attributes, reference) =
             run_query(context, self.state.look_up_name(context, self.state.get_node(parent)?, name)).await?;
         Ok(build_entry(attributes, reference))
@@ -268,9 +276,11 @@ impl AsyncFilesystem for Operations {
     ) -> Result<AttrResponse> {
         let (inode, size) = (self.state.get_inode(number)?, changes.size);
         if let Some(size) = size.filter(|&size| handle.is_some() && inode.kernel_size.lock().is_candidate(size))
+            // The kernel's own truncation clears no set-ID bits.
+            && changes.mode.is_none()
             && !run_query(context, is_truncation_call(context).map(Ok)).await?
         {
-            return run_query(context, inode.limit_truncation_wait(self.confirm_size(&inode, size))).await;
+            return run_query(context, inode.limit_truncation_wait(self.confirm_size(context, &inode, size))).await;
         }
         let permission_check = self.state.prepare_permission_check(context, &inode).await;
         // For a write, truncation or `chown`, the kernel sends its cached mode without the set-ID bits. Storing that
@@ -332,6 +342,7 @@ impl AsyncFilesystem for Operations {
             Some(guard) => guard,
             None => inode.lock_notifications().await,
         };
+        inode.record_own_permissions(read_time, attributes);
         let updated = inode.announce_attributes(guard, read_time, updated, size.is_some()).await?;
         Ok(AttrResponse::new(get_lifetime(&updated), updated))
     }
@@ -459,7 +470,7 @@ impl AsyncFilesystem for Operations {
                 result => return result.map(|(entry, descriptor)| (entry, descriptor.expect("flags were passed"))),
             }
             // Another host was first. The kernel repeats the lookup once, and opens that file with its permission checks.
-            if attempt_index == 0 && self.state.lookup_history.request_open_retry(context) {
+            if attempt_index == 0 && self.state.lookup_history.request_open_retry(context.pid(), true) {
                 break;
             }
             match self.open_existing_file(context, parent, name, flags).await {
@@ -483,7 +494,10 @@ impl AsyncFilesystem for Operations {
             } else {
                 inode.store_size(|| false).await;
             }
-            self.open_inode(context, &inode, flags, || self.state.lookup_history.request_open_retry(context)).await
+            self.open_inode(context, &inode, flags, || {
+                self.state.lookup_history.request_open_retry(context.pid(), false)
+            })
+            .await
         };
         run_query(context, open).await
     }

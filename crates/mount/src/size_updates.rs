@@ -1,15 +1,19 @@
 //! Makes the kernel's size of a file current, without relying on a reply that the kernel may ignore.
 //!
 //! A notification raises that size. Nothing but a reply lowers it, so a thread of the mount calls `statx` on the file
-//! until the kernel's cached size shows that one was applied.
+//! until the kernel's cached size shows that one was applied. If a rename has outdated the file's path, the thread uses an
+//! alias: the inode number, padded to a length that no stored name has.
 
+use std::ffi::OsStr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_files::Node;
+use epochstore_files::{NAME_BYTES_MAX, Node};
 use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, INodeNo};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::process::geteuid;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -23,6 +27,7 @@ const ATTEMPT_COUNT_MAX: usize = 32;
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// Outdated parents can form a cycle.
 const PATH_DEPTH_MAX: usize = 2048;
+const ALIAS_BYTES: usize = NAME_BYTES_MAX + 1;
 
 impl MountState {
     /// Gives the kernel the size of the latest attributes, or a later one. `excludes_writes` returns whether no write of
@@ -41,8 +46,14 @@ impl MountState {
             // After this notification the kernel applies no reply with an earlier size.
             notifier.invalidate_attributes(inode.get_number()).await;
             let paths = [find_descriptor_path(context).await, self.build_path(inode)];
-            let size = reload_size(paths, inode.get_number()).await.filter(|_| attempt_index < ATTEMPT_COUNT_MAX);
-            let Some(size) = size else {
+            let reload = async {
+                match reload_size(paths, inode.get_number()).await {
+                    None => self.reload_size_through_alias(inode).await,
+                    size => size,
+                }
+            };
+            let size = timeout(RELOAD_TIMEOUT, reload).await.ok().flatten();
+            let Some(size) = size.filter(|_| attempt_index < ATTEMPT_COUNT_MAX) else {
                 if !inode.kernel_size.lock().may_be_above() {
                     break;
                 }
@@ -73,6 +84,24 @@ impl MountState {
             // The read has its bytes even if the file has been removed since.
             let _ = self.refresh_size(inode).await;
         }
+    }
+
+    /// Returns the inode whose alias is `name`. An alias exists only during a reload, and only for the mount's user.
+    pub(crate) fn resolve_alias(&self, context: &RequestContext, name: &OsStr) -> Option<Arc<Inode>> {
+        let name = name.to_str().filter(|name| name.len() == ALIAS_BYTES)?;
+        let inode = self.get_inode(INodeNo(name.parse().ok()?)).ok()?;
+        (context.uid() == Some(geteuid().as_raw()) && Arc::strong_count(&inode.alias_token) > 1).then_some(inode)
+    }
+
+    async fn reload_size_through_alias(&self, inode: &Inode) -> Option<u64> {
+        let number = inode.get_number();
+        let paths = [Some(self.mount_directory.join(format!("{:0ALIAS_BYTES$}", number.0))), None];
+        let token = inode.alias_token.clone();
+        let size = reload_size(paths.clone(), number).await;
+        drop(token);
+        // This lookup fails, so the kernel drops the cached alias, which would delay its `forget` of a removed file.
+        reload_size(paths, number).await;
+        size
     }
 
     /// Returns the path under which `inode` was last found.
@@ -107,5 +136,5 @@ async fn reload_size(paths: [Option<PathBuf>; 2], number: INodeNo) -> Option<u64
     // Waking a task needs the runtime's descriptors, so another thread sends the result.
     let send_result = move || sender.send(std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()??).ok();
     std::thread::Builder::new().spawn(send_result).ok()?;
-    timeout(RELOAD_TIMEOUT, receiver).await.ok()?.ok()
+    receiver.await.ok()
 }

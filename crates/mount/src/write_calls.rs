@@ -65,7 +65,7 @@ impl PartialCall {
     /// Returns whether a request of `call` at `offset` belongs to this one. The kernel can end a call early without
     /// any message, so the offset alone proves nothing.
     pub(crate) fn is_continued_by(&self, call: Option<&WriteCall>, offset: u64) -> bool {
-        self.next_offset == offset && call.is_some_and(|call| self.call.is_same_call(call))
+        self.next_offset == offset && call.is_some_and(|call| self.call.is_same_call(call, offset))
     }
 
     /// Returns what remains after a request.
