@@ -159,6 +159,7 @@ Models found these, as testers or by reading.
 
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
 - [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.
+- [bad-sectors-suspend-disk](bug-bad-sectors-suspend-disk.md): A few bad sectors took a server down.
 - [block-identity](bug-block-identity.md): A `with` block was identified only by its thread.
 - [calls-during-exit](bug-calls-during-exit.md): Calls failed in exit handlers.
 - [checkpoint-retains-next-attempt](bug-checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
@@ -174,6 +175,7 @@ Models found these, as testers or by reading.
 - [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.
 - [discarded-histories](bug-discarded-histories.md): Clients and servers mixed two histories of a pool.
 - [disk-of-discarded-history](bug-disk-of-discarded-history.md): A disk from after a restored backup replaced the index.
+- [diverged-voter](bug-diverged-voter.md): A voter of a discarded history was elected.
 - [drain-trusts-old-copy](bug-drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
 - [duplicate-fragments](bug-duplicate-fragments.md): A disk that returned left two copies of its fragments.
 - [early-fence](bug-early-fence.md): An early expiry fence made unapplied commits ambiguous.
@@ -182,6 +184,7 @@ Models found these, as testers or by reading.
 - [file-reservation-after-rollback](bug-file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
 - [flush-lost-in-restore](bug-flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-damage](bug-forgotten-damage.md): Known damage was forgotten before its repair.
+- [forgotten-log-positions](bug-forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
 - [fortran-descriptors](bug-fortran-descriptors.md): Fortran calls transferred the wrong elements.
 - [fortran-get-overwrites-halo](bug-fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
 - [fortran-name-with-nul](bug-fortran-name-with-nul.md): A NUL truncated a Fortran name.
@@ -197,15 +200,20 @@ Models found these, as testers or by reading.
 - [incremental-operation-size](bug-incremental-operation-size.md): Operations on incremental variables exceeded a request's limits.
 - [late-answer-hidden](bug-late-answer-hidden.md): A later request hid a late answer.
 - [late-pool-updates](bug-late-pool-updates.md): A paused server's late update undid a later one.
+- [modification-time-order](bug-modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](bug-modification-times.md): Modification times were replaced.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.
 - [mount-deadlocks](bug-mount-deadlocks.md): The mount waited for itself.
 - [mount-handled-signals](bug-mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
 - [mount-kernel-size](bug-mount-kernel-size.md): The kernel used an outdated size of a mounted file.
+- [mount-lookup-history](bug-mount-lookup-history.md): A thread's lookup history outlived its call.
 - [mount-mapping-error](bug-mount-mapping-error.md): Another process took a mapping's error.
 - [mount-opens](bug-mount-opens.md): Opens on a mount raced with removals.
 - [mount-permissions](bug-mount-permissions.md): Permissions were decided from cached attributes.
 - [mount-renames](bug-mount-renames.md): The kernel decided renames and removals from outdated lookups.
+- [mount-replaced-descriptor](bug-mount-replaced-descriptor.md): An append was stored twice after `dup2`.
+- [mount-size-after-rename](bug-mount-size-after-rename.md): The mount could not lower the kernel's size of a renamed file.
+- [mount-untraceable-callers](bug-mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
 - [mpiio-collective-order](bug-mpiio-collective-order.md): Collective accesses took effect out of order.
 - [mpiio-failed-commits](bug-mpiio-failed-commits.md): A failed MPI-IO commit was reported to the wrong call.
 - [mpiio-known-size](bug-mpiio-known-size.md): A short MPI-IO read zeroed the rest of its buffer.
@@ -234,6 +242,7 @@ Models found these, as testers or by reading.
 - [repeated-slab](bug-repeated-slab.md): A get left elements unread after a repeated put.
 - [replaced-log-file](bug-replaced-log-file.md): Writes went to a file that had been replaced.
 - [replacement-results](bug-replacement-results.md): Wrong results of replacements and creations.
+- [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
 - [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
