@@ -15,3 +15,6 @@ Making wrappers uncachable was rejected: their temporary directories would not b
 
 **Tests.** The cases `fsspec_copy_reads_other_version`, `fsspec_cache_outlives_snapshot`, `fsspec_block_cache_mixes_files`,
 `fsspec_block_cache_keeps_replaced_suffix`, `fsspec_cached_file_reads_other_version`.
+
+With `check_files=True`, the block cache looked its versioned key up as a path (`fsspec_checked_block_cache_misses_file`, found by a further
+tester). That check now uses the open version too.

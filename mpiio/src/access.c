@@ -47,20 +47,13 @@ static MPI_Offset advance_pointer(pool_file *file, const access_call *call, int6
     return atomic_fetch_add(&file->shared_pointer, total) + end - etype_count;
 }
 
-// Validates `call`, and moves its file pointer. After an error `transfer` is empty. The caller frees its `memory`.
-static int prepare_transfer(pool_file *file, access_call call, file_transfer *transfer) {
-    *transfer = (file_transfer){
-        .file = file, .view = &file->view, .is_write = call.flags & WRITE, .buffer = (uintptr_t)call.buffer};
-    int error = describe_memory(&call, transfer);
-    MPI_Offset offset = advance_pointer(file, &call, transfer->byte_count / file->view.etype_bytes);
-    if (!error) error = find_position(&file->view, offset, transfer->byte_count, &transfer->position);
-    if (error) transfer->byte_count = 0;
-    return error;
-}
-
 static int run_access(pool_file *file, access_call call, int64_t *transferred_bytes) {
-    file_transfer transfer;
-    int error = prepare_transfer(file, call, &transfer);
+    file_transfer transfer = {
+        .file = file, .view = &file->view, .is_write = call.flags & WRITE, .buffer = (uintptr_t)call.buffer};
+    int error = describe_memory(&call, &transfer);
+    MPI_Offset offset = advance_pointer(file, &call, transfer.byte_count / file->view.etype_bytes);
+    if (!error) error = find_position(&file->view, offset, transfer.byte_count, &transfer.position);
+    if (error) transfer.byte_count = 0;
     int transfer_error = call.flags & COLLECTIVE ? transfer_collectively(&transfer) : transfer_independently(&transfer);
     // The program can then tell other ranks of the error without aborting the job.
     if (transfer_error && transfer.is_write) mark_failure_reported(file);
@@ -100,7 +93,6 @@ static int ignore_cancellation(void *byte_count, int is_complete) {
 }
 
 // The request of a collective write completes once every rank has committed its part, so that later writes follow it.
-// If other ranks may have queued collective writes, the write instead follows the barrier, which commits those.
 // Any other request is already complete, and its write continues in the background.
 static int run_nonblocking(pool_file *file, access_call call, MPI_Request *request) {
     *request = MPI_REQUEST_NULL;
@@ -108,22 +100,11 @@ static int run_nonblocking(pool_file *file, access_call call, MPI_Request *reque
     // A non-blocking collective call must not wait for other ranks.
     call.flags &= ~COLLECTIVE;
     int64_t *byte_count = resize_array(NULL, 1, sizeof *byte_count);
-    file_transfer deferred_write = {0};
-    int error;
-    if (needs_barrier && file->collective_range.start < file->collective_range.end) {
-        error = prepare_transfer(file, call, &deferred_write);
-        *byte_count = deferred_write.byte_count;
-    } else {
-        error = run_access(file, call, byte_count);
-    }
+    int error = run_access(file, call, byte_count);
     if (needs_barrier && !error && (error = sync_rank(file))) mark_failure_reported(file);
     if (!error) error = PMPI_Grequest_start(query_request, free_request, ignore_cancellation, byte_count, request);
-    if (error) {
-        free(byte_count);
-        free_layout(&deferred_write.memory);
-        deferred_write.file = NULL;
-    }
-    if (needs_barrier) complete_after_barrier(file->communicator, *request, deferred_write);
+    if (error) free(byte_count);
+    if (needs_barrier) complete_after_barrier(file->communicator, *request);
     return error || needs_barrier ? error : PMPI_Grequest_complete(*request);
 }
 

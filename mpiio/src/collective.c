@@ -7,7 +7,6 @@
 #include <string.h>
 #include <sys/param.h>
 
-#include "requests.h"
 #include "write_order.h"
 
 enum { WINDOW_BYTES_MIN = 1 << 20, WINDOW_BYTES_MAX = 4 << 20 };
@@ -239,7 +238,6 @@ int transfer_collectively(file_transfer *transfer) {
     pool_file *file = transfer->file;
     exchange_state state = {.transfer = transfer};
     if (file->rank_count == 1) return transfer_independently(transfer);
-    finish_requests(file->communicator);
     if (transfer->is_write && !file->has_short_runs) return write_long_runs(transfer);
     // An aggregator reads for other ranks, so it must see what those have written through any handle.
     if (is_writable(file) || file->has_short_runs) RETURN_IF_ERROR(sync_all_ranks(file));

@@ -8,59 +8,38 @@
 
 #include "errors.h"
 #include "interpose.h"
-#include "write_order.h"
 
 typedef struct pending_request {
     struct pending_request *next;
     MPI_Comm communicator;
     MPI_Request barrier, request;
-    // Its `file` is NULL if no write waits for the barrier.
-    file_transfer deferred_write;
 } pending_request;
 
 static pending_request *pending_requests;
 static atomic_bool has_pending_requests;
 static pthread_mutex_t requests_mutex = PTHREAD_MUTEX_INITIALIZER;
 
-void complete_after_barrier(MPI_Comm communicator, MPI_Request request, file_transfer deferred_write) {
+void complete_after_barrier(MPI_Comm communicator, MPI_Request request) {
     MPI_Request barrier;
     PMPI_Ibarrier(communicator, &barrier);
     pending_request *entry = resize_array(NULL, 1, sizeof *entry);
     pthread_mutex_lock(&requests_mutex);
-    *entry = (pending_request){NULL, communicator, barrier, request, deferred_write};
-    pending_request **link = &pending_requests;
-    while (*link) link = &(*link)->next;
-    *link = entry;
+    *entry = (pending_request){pending_requests, communicator, barrier, request};
+    pending_requests = entry;
     has_pending_requests = true;
     pthread_mutex_unlock(&requests_mutex);
-}
-
-// The calls that test requests cannot return a file's error.
-static void run_deferred_write(file_transfer *transfer) {
-    int error = transfer_independently(transfer);
-    if (!error) error = sync_rank(transfer->file);
-    if (error) abort_job(transfer->file, error);
-    free_layout(&transfer->memory);
-}
-
-static bool has_earlier_request(const pending_request *entry) {
-    const pending_request *first = pending_requests;
-    while (first->communicator != entry->communicator) first = first->next;
-    return first != entry;
 }
 
 // Completes the requests whose barriers have ended. Returns whether one of `communicator` remains, or with MPI_COMM_NULL
 // whether any does.
 static bool poll_barriers(MPI_Comm communicator) {
     if (!has_pending_requests) return false;
-    ENTER_CALL();
     bool is_pending = false;
     pthread_mutex_lock(&requests_mutex);
     for (pending_request **link = &pending_requests, *entry; (entry = *link);) {
         int is_complete = false;
-        if (!has_earlier_request(entry)) FIND_NEXT(PMPI_Test)(&entry->barrier, &is_complete, MPI_STATUS_IGNORE);
+        FIND_NEXT(PMPI_Test)(&entry->barrier, &is_complete, MPI_STATUS_IGNORE);
         if (is_complete) {
-            if (entry->deferred_write.file) run_deferred_write(&entry->deferred_write);
             if (entry->request != MPI_REQUEST_NULL) PMPI_Grequest_complete(entry->request);
             *link = entry->next;
             free(entry);

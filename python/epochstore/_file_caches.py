@@ -87,6 +87,7 @@ def _open_version(cache: CachingFileSystem, path: str, mode: str = "rb", *argume
         target = _Proxy(cache.fs, _open=take_file, ukey=lambda _: version, _strip_protocol=lambda _: key)
         proxy = _Proxy(cache, fs=target, _strip_protocol=lambda _: key)
         vars(proxy)["close_and_update"] = functools.partial(CachingFileSystem.close_and_update, proxy)
+        vars(proxy)["_check_file"] = functools.partial(CachingFileSystem._check_file, proxy)
         return _open_original(proxy, key, mode, **options)
 
 

@@ -7,6 +7,7 @@ import contextlib
 import errno
 import functools
 import io
+import itertools
 import multiprocessing.util
 import os
 import posixpath
@@ -155,7 +156,13 @@ class File(io.RawIOBase):
         self._begin_read()
         with self._position_lock:
             self._line_buffer = b""
-        return iter(self._read_buffered_line, b"")
+        # Unlike a generator, a map resumes after StopIteration, so it yields lines that are appended later.
+        return map(File._read_next_line, itertools.repeat(self))
+
+    def _read_next_line(self) -> bytes:
+        if line := self._read_buffered_line():
+            return line
+        raise StopIteration
 
     @_serialize_calls
     def _read_buffered_line(self, size: int | None = None, read_bytes: int = _LINE_BUFFER_BYTES) -> bytes:
