@@ -6,7 +6,6 @@
 #include <sys/param.h>
 
 #include "interpose.h"
-#include "requests.h"
 
 enum { TREE_DEGREE = 16 };
 
@@ -121,7 +120,7 @@ void mark_failure_reported(pool_file *file) {
     pthread_mutex_unlock(&order_mutex);
 }
 
-void abort_job(const pool_file *file, int error) {
+static void abort_job(const pool_file *file, int error) {
     report_error(error, "aborting the job, because a queued write to \"%s\" failed", file->path);
     // MPI_Abort may call exit(), and the program's exit handlers would wait for the caller's mutex.
     atexit(exit_immediately);
@@ -150,7 +149,6 @@ void commit_queued_writes(void) {
 }
 
 int sync_all_ranks(pool_file *file) {
-    finish_requests(file->communicator);
     file->collective_range = file->rank_range = EMPTY_RANGE;
     int error = sync_rank(file);
     lock_order_mutex();

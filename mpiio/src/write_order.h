@@ -34,6 +34,3 @@ void commit_queued_writes(void);
 
 // Returns whether the file `inode_number`, or with 0 any file, may have queued writes. It takes no lock.
 bool has_queued_writes(uint64_t inode_number);
-
-// Reports that a queued write to `file` has failed with `error`, and aborts the job.
-void abort_job(const pool_file *file, int error);
