@@ -55,7 +55,11 @@ contains
     call epochstore_put(writer, 'grid', source, start, shape(source))
     call commit_and_reopen()
     call epochstore_get(reader, 'grid', blocking, [start(1), 1])
+    if (any(blocking /= source)) error stop 'wrong values in a whole assigned array'
+    blocking(:, 2:) = -source(:, 2:)
     call epochstore_get(reader, 'grid', blocking(:, 2:), [1, 2])
+    if (any(blocking /= source)) error stop 'wrong values in a section of an assigned array'
+    blocking(:, :) = -source
     call epochstore_get(reader, 'grid', blocking, start, lengths, memory_start=start)
     call epochstore_get_extents(reader, 'grid', points, starts)
     call epochstore_start_get(reader, 'grid', started)
