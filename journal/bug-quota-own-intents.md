@@ -7,8 +7,8 @@
 **Cause.** The coordinator adds all parts to the usage at each attempt, and the usage already had the first attempt's intents.
 
 **Fix.** Usage excludes intents, and the retry of a logged commit is not charged again. A further tester showed that prepared
-writes then counted nowhere, so that a quota for 8 writes accepted 54 (`quota_ignores_prepared_writes`). A coordinator now counts its
-unresolved commits against its share.
+writes then counted nowhere, so that a quota for 8 writes accepted 54 (`quota_ignores_prepared_writes`). A leader now counts its
+unapplied commits and its intents against its share. Counting only the coordinator's did not help, because each group admits its own part.
 
 **Cost.** A cross-group write counts from its commit, a few milliseconds later.
 

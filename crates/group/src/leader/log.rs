@@ -112,6 +112,10 @@ impl ReplicatedLog {
         self.pending_bytes + self.open_buffer.len()
     }
 
+    pub fn get_next_position(&self) -> LogPosition {
+        self.last_position.get_next()
+    }
+
     pub fn get_update_memory_bytes(&self) -> usize {
         self.update_memory_bytes
     }

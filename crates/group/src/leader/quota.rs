@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{CatalogVersion, CommitId, ContainerId, Error, Quota, Result, StripeShape, UsageReport};
 
-use super::Leader;
+use super::{Leader, LogPosition};
 use crate::context::Context;
 
 /// Lower bound of the interval between the reports of small changes.
@@ -29,8 +29,8 @@ pub(super) struct QuotaAccount {
     reported_bytes: Option<u64>,
     /// The bytes of the commits that were admitted since that report, applied or not.
     admitted_bytes: u64,
-    /// The bytes of the admitted commits that may be unresolved. No report includes those.
-    unresolved_commits: BTreeMap<CommitId, u64>,
+    /// The bytes and the log record of each admitted commit that may be unresolved. No report includes those.
+    unresolved_commits: BTreeMap<CommitId, (u64, LogPosition)>,
     /// The unanswered report, and the part of `admitted_bytes` that precedes it.
     pending_report: Option<(UsageReport, u64)>,
     report_time: Duration,
@@ -72,13 +72,22 @@ impl Leader {
         let Some(&quota) = context.catalog.quotas.get(&container).filter(|_| byte_count > 0) else { return Ok(()) };
         let mut result = self.check_quota(container, byte_count, context);
         if let Some(account) = self.quota_accounts.get_mut(&container) {
-            account
-                .unresolved_commits
-                .retain(|&other_id, _| other_id != id && self.coordinator.is_unresolved(other_id));
+            let (state, has_unapplied_entries) = (&self.replica.state, self.log.get_unapplied_bytes() > 0);
+            account.unresolved_commits.retain(|&other_id, &mut (_, position)| {
+                let is_unapplied = has_unapplied_entries && state.position < position;
+                other_id != id
+                    && (is_unapplied
+                        || state.intents.contains_key(&other_id)
+                        || self.coordinator.is_unresolved(other_id))
+            });
         }
+        let position = self.log.get_next_position();
         let (group, (stored_bytes, account)) = (self.group, self.get_account(container, quota));
         let applied_bytes = stored_bytes.saturating_sub(account.reported_bytes.unwrap_or(stored_bytes));
-        let unreported_bytes = account.admitted_bytes.max(applied_bytes).max(account.unresolved_commits.values().sum());
+        let unreported_bytes = account
+            .admitted_bytes
+            .max(applied_bytes)
+            .max(account.unresolved_commits.values().map(|(byte_count, _)| byte_count).sum());
         if result.is_ok() && unreported_bytes > compute_share(quota, context) {
             context.count_rare_event("commit waited for a usage report");
             let reason =
@@ -87,7 +96,7 @@ impl Leader {
         }
         if result.is_ok() {
             account.admitted_bytes += byte_count;
-            account.unresolved_commits.insert(id, byte_count);
+            account.unresolved_commits.insert(id, (byte_count, position));
         }
         if self.report_usage(container, context) {
             self.schedule_usage_check(container, context);
