@@ -19,14 +19,24 @@ use crate::node::Node;
 
 /// How long an election may take before this voter starts another.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(1);
+const OTHER_CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub(super) async fn run_elections(node: &Arc<Node>, voter: &Voter, raft: &Raft) -> Result<()> {
     let mut failed_leaders = voter.failed_leader.subscribe();
+    let mut awaited_vote = voter.store.get_vote().filter(|vote| vote.committed);
     loop {
         let failed_leader = failed_leaders.borrow_and_update().filter(|&vote| Some(vote) == voter.store.get_vote());
         if failed_leader.is_none() && voter.has_seen_leader.load(Ordering::Relaxed) {
             failed_leaders.changed().await.expect("the sender is a field of voter");
         } else if is_best_candidate(node, voter, failed_leader).await {
+            // At a cold start, a voter that started earlier may have begun an election during the poll. A second election
+            // would depose its winner, whose lease then prevents another for seconds.
+            let other_vote = voter.store.get_vote().filter(|vote| vote.leader_id.node_id != voter.id);
+            if failed_leader.is_none() && other_vote.is_some() && other_vote != awaited_vote {
+                awaited_vote = other_vote;
+                sleep(OTHER_CAMPAIGN_TIMEOUT).await;
+                continue;
+            }
             start_campaign(voter, raft).await;
             sleep(CAMPAIGN_TIMEOUT).await;
         } else {

@@ -1,0 +1,9 @@
+# A cold start sometimes had no leader for 7 s
+
+**Found** by a model, in an occasional failure of `restarts_prevent_complete_scrub`, whose schedule assumes a prompt start.
+
+Voters start Raft at slightly different times. The best of the first three won an election while a later and better one was polling its
+peers. That one then began a second election, which deposed the winner, and which the winner's lease kept from succeeding. Nobody
+campaigned again until Raft's timeout. It happened in 4 of 360 starts of 0.4.0, and in 16 of 360 with the surveys of a cold start.
+
+A voter that has just seen another's vote now waits 0.3 s and polls again. `second_election_delays_cold_start` then showed it in none of 720 starts.
