@@ -251,6 +251,7 @@ Models found these, as testers or by reading.
 - [rollback-starvation](bug-rollback-starvation.md): Deletions starved a rollback.
 - [scrub-count-too-early](bug-scrub-count-too-early.md): `pool scrub` printed too few corrupt fragments.
 - [scrub-waits-for-down-server](bug-scrub-waits-for-down-server.md): `pool scrub` waited for a paused server for ever.
+- [second-election](bug-second-election.md): A cold start sometimes had no leader for 7 s.
 - [sequential-file-writes](bug-sequential-file-writes.md): Sequential writes left holes.
 - [shared-attribute-list](bug-shared-attribute-list.md): A list attribute was shared with the reader's cache.
 - [shared-dask-keys](bug-shared-dask-keys.md): Different datasets shared their Dask tasks.
