@@ -1,7 +1,8 @@
 //! Starts server processes and finds them again.
 //!
 //! A pid file can outlive its process, and the kernel reuses pids. A process therefore counts as a server only if its
-//! command line names that server's configuration file, and it is signalled through a pidfd opened before that check.
+//! command line names that server's configuration file, or if it is a server with open files in that file's directory, which
+//! has then been renamed. It is signalled through a pidfd opened before that check.
 
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
@@ -74,7 +75,10 @@ impl ServerProcess {
             let command_line = process.read_proc_file("cmdline");
             if !command_line.is_empty() {
                 let arguments = command_line.split(|&byte| byte == 0).skip(1).take(3).map(OsStr::from_bytes);
-                if !arguments.eq(list_arguments(config_path)) {
+                let expected = list_arguments(config_path);
+                let is_server = arguments.clone().take(2).eq(expected.into_iter().take(2));
+                let is_renamed = || is_server && config_path.parent().is_some_and(|path| process.has_open_file(path));
+                if !arguments.eq(expected) && !is_renamed() {
                     return Ok(None);
                 }
                 if !process.is_kill_pending() {
@@ -110,6 +114,11 @@ impl ServerProcess {
 
     pub(crate) fn is_paused(&self) -> bool {
         self.read_status_field("State:").is_some_and(|state| state == "T") || self.is_signal_pending(Signal::STOP)
+    }
+
+    fn has_open_file(&self, directory: &Path) -> bool {
+        let mut descriptors = std::fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();
+        descriptors.any(|descriptor| descriptor.path().read_link().is_ok_and(|path| path.starts_with(directory)))
     }
 
     fn is_kill_pending(&self) -> bool {
