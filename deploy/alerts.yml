@@ -66,7 +66,7 @@ groups:
         expr: increase(epochstore_corrupt_fragments_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found corrupt fragments. Rebuild repairs them; check the disks."
+          summary: "{{ $labels.instance }} had corrupt fragments. Rebuild repairs them; check its disks."
       - alert: EpochstoreNoSpace
         expr: epochstore_full_targets > 0
         for: 1m

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use epochstore_group::{DecodedReplica, GroupHost, HostOptions, MemoryBudget};
@@ -39,6 +40,8 @@ pub(crate) struct DataPlane {
     pub(crate) grants: Arc<Mutex<WindowGrants>>,
     pub(crate) hosts: Arc<LocalHosts>,
     pub(crate) maintenance: Maintenance,
+    /// Count of the fragments on this server that a leader has found corrupt or missing.
+    pub(crate) corrupt_fragment_count: AtomicU64,
     memory: Arc<MemoryBudget>,
     pub(crate) devices: Devices,
     drains: Vec<Arc<Drain>>,
@@ -132,6 +135,7 @@ impl DataPlane {
             grants,
             hosts,
             maintenance,
+            corrupt_fragment_count: 0.into(),
             memory,
             devices,
             drains,

@@ -1,5 +1,7 @@
 //! Serves the requests that a server gets as a holder of fragments.
 
+use std::sync::atomic::Ordering;
+
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, StripeScope, check_generation_limit,
 };
@@ -60,6 +62,9 @@ impl DataPlane {
                 self.maintenance.handle_repair_order(scope, order, |reply| responder.send(reply.map(Response::Repair)));
             }
             FragmentRequest::RecordDamage(fragment) => {
+                if !self.view.node.watch_catalog().borrow().is_deleted(scope.container) {
+                    self.corrupt_fragment_count.fetch_add(1, Ordering::Relaxed);
+                }
                 let target = self.selector.find_target(scope, fragment).clone();
                 tokio::spawn(async move {
                     responder.send(target.record_damage(scope, fragment).await.map(|()| Response::Done));

@@ -72,8 +72,14 @@ fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMa
     let requests = requests.map(|(name, help, count)| (name, help, count.load(Ordering::Relaxed) as f64));
     let catalog_help = "Usage of the fullest share of the catalog, if this server leads the pool service.";
     let catalog = ("catalog_usage_ratio", catalog_help, compute_catalog_usage_ratio(service));
+    let corrupt_count =
+        service.get_data_plane().map_or(0, |plane| plane.corrupt_fragment_count.load(Ordering::Relaxed));
+    let corruption =
+        ("corrupt_fragments_total", "Fragments on this server that failed verification.", corrupt_count as f64);
     let table = SeriesTable { registry: &registry, label_names: [], rows: vec![([], &())] };
-    for (name, help, value) in list_memory_metrics().chain(metrics).chain(requests).chain([registered, catalog]) {
+    for (name, help, value) in
+        list_memory_metrics().chain(metrics).chain(requests).chain([registered, catalog, corruption])
+    {
         table.register_metric(name, help, |()| value)?;
     }
     if let Some((status, _)) = state {
@@ -230,7 +236,6 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
         ("scrubbed_bytes_total", "Bytes that the scrub verified.", maintenance.scrubbed_bytes),
         ("scrubs_total", "Scrubs that verified everything.", maintenance.complete_scrub_count),
         ("scrub_age_seconds", "Time since the last complete scrub, or else the start.", maintenance.scrub_age_seconds),
-        ("corrupt_fragments_total", "Fragments that failed verification.", maintenance.corrupt_fragment_count),
     ];
     let latency = Duration::from_micros(storage.commit_latency_microseconds).as_secs_f64();
     let mut metrics = integers.map(|(name, help, value)| (name, help, value as f64)).to_vec();
