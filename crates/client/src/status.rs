@@ -1,6 +1,7 @@
 //! The state of a whole pool, aggregated from what each reachable server reports.
 
 mod health;
+mod tolerance;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use epochstore_placement::Placement;
 use epochstore_protocol::{
     CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT,
     PoolReply, PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus, SlowEvidence,
-    StorageStatus, TargetSpace, VOTER_COUNT,
+    StorageStatus, TargetSpace,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -45,13 +46,13 @@ pub struct PoolStatus {
     pub servers_excluded: usize,
     /// The servers that are `Down`.
     pub down_servers: Vec<ServerId>,
-    /// The servers that are `Up` but did not answer.
+    /// The servers that are `Up` or `Draining` but did not answer.
     pub unresponsive_servers: Vec<ServerId>,
     /// The servers that are slow in the map.
     pub slow_servers: Vec<ServerId>,
     /// Count of `Up` servers that answered under another map version, or that precede the pool service's.
     pub stale_server_count: usize,
-    /// How many more servers can fail at once with all data still readable and the pool service available.
+    /// Lower bound of the further servers that can fail at once with all data still readable and the pool still serving.
     pub tolerated_failure_count: usize,
     /// The same for whole fault domains, whichever they are.
     pub tolerated_domain_failure_count: usize,
@@ -266,7 +267,10 @@ fn aggregate_status(
                 }
             }
             ServerState::Down => status.down_servers.push(id),
-            ServerState::Draining => status.servers_draining += 1,
+            ServerState::Draining => {
+                status.servers_draining += 1;
+                status.unresponsive_servers.extend(report.is_none().then_some(id));
+            }
             ServerState::Excluded => status.servers_excluded += 1,
         }
         status.servers.push(ServerSummary {
@@ -313,19 +317,6 @@ fn aggregate_status(
         obstacles.max_by_key(|(missing_count, _)| *missing_count).map(|(_, obstacle)| obstacle.clone());
 
     if let Some(service) = service {
-        let live_voters = service.voters.iter().copied().filter(|voter| reports_by_server.contains_key(voter));
-        let spare_voter_count = live_voters.clone().count().saturating_sub(VOTER_COUNT / 2 + 1);
-        // Leaders do not yet count the fragments of a server that has failed but is still `Up`, nor those of a device
-        // whose failure is unreported.
-        let lost_count = usize::from(missing_count_max) + status.unresponsive_servers.len() + unreported_count;
-        if status.unserved_group_count == 0 {
-            status.tolerated_failure_count = PARITY_FRAGMENT_COUNT.saturating_sub(lost_count).min(spare_voter_count);
-            let group_domain_count =
-                groups.values().map(|group| group.tolerated_domain_failure_count).min().unwrap_or(0);
-            status.tolerated_domain_failure_count = usize::from(group_domain_count)
-                .saturating_sub(status.unresponsive_servers.len() + unreported_count)
-                .min(placement.count_tolerated_domain_failures(live_voters, spare_voter_count));
-        }
         status.service_leader = Some(service.leader);
         status.service_voters = service.voters;
         status.catalog_usage = service.catalog_usage;
@@ -334,6 +325,7 @@ fn aggregate_status(
         }
     }
     status.problems = list_problems(reports, &status.catalog_usage);
+    status.set_tolerance(placement, &Vec::from_iter(groups.into_values()), unreported_count);
     status.health = assess_health(&status);
     status
 }
@@ -477,6 +469,32 @@ mod tests {
         let status = aggregate_with_service(&map, &reports[..5]);
         assert_eq!((status.tolerated_failure_count, status.unserved_group_count), (0, 1));
         assert_eq!(status.unresponsive_servers, [ServerId(5)]);
+    }
+
+    #[test]
+    fn unknown_state_lowers_the_tolerated_failure_counts() {
+        type InjectFault = fn(&mut PoolMap, &mut Vec<ServerStatus>);
+        fn add_servers(map: &mut PoolMap, state: ServerState, count: usize) {
+            map.servers.extend(vec![ServerEntry { state, ..map.servers[0].clone() }; count]);
+        }
+        let faults: [(InjectFault, usize); 8] = [
+            (|map, _| add_servers(map, ServerState::Down, 1), 2),
+            (|map, _| add_servers(map, ServerState::Down, 2), 1),
+            (|map, _| add_servers(map, ServerState::Down, 3), 0),
+            (|map, _| add_servers(map, ServerState::Draining, 1), 1),
+            (|map, _| map.servers[4..].iter_mut().for_each(|entry| entry.state = ServerState::Draining), 1),
+            (|_, reports| reports[1].groups[0].unverified_holder_count = 1, 1),
+            (|_, reports| reports.iter_mut().for_each(|report| report.groups[0].unverified_holder_count = 1), 1),
+            (|_, reports| reports[1].map_version = MapVersion(2), 0),
+        ];
+        let actual = faults.map(|(inject_fault, _)| {
+            let (mut map, mut reports) = make_pool();
+            reports.iter_mut().for_each(|report| report.groups[0].tolerated_domain_failure_count = 2);
+            inject_fault(&mut map, &mut reports);
+            let status = aggregate_with_service(&map, &reports);
+            [status.tolerated_failure_count, status.tolerated_domain_failure_count]
+        });
+        assert_eq!(actual, faults.map(|(_, expected_count)| [expected_count; 2]));
     }
 
     #[test]

@@ -31,13 +31,15 @@ impl Pool {
         .await
     }
 
-    /// Returns once the pool serves, no server is `Down`, and the pool service has all its voters.
+    /// Returns once the pool serves, no server is `Down`, and the pool service has all its voters on servers that are up.
     pub async fn wait_until_all_up(&self, timeout: Duration) -> Result<PoolStatus> {
         self.poll_status(timeout, |status| {
             find_serving_obstacle(status).or_else(|| {
+                let up_servers = status.servers.iter().filter(|server| server.state.is_up());
+                let voter_count = up_servers.filter(|server| status.service_voters.contains(&server.id)).count();
                 describe_first_count([
                     (status.servers_down as u64, "servers are down"),
-                    (VOTER_COUNT.saturating_sub(status.service_voters.len()) as u64, "voters are missing"),
+                    (VOTER_COUNT.saturating_sub(voter_count) as u64, "voters are missing"),
                 ])
             })
         })

@@ -120,9 +120,10 @@ impl DamageTable {
         self.reports.extend(std::mem::take(&mut self.deferred_reports).into_keys());
     }
 
-    /// Returns whether there is a report that can be checked under `map`.
-    pub fn has_due_reports(&self, map: &PoolMap) -> bool {
-        self.has_reports() || self.deferred_reports.values().any(|&holder| is_reachable(map, holder))
+    /// Returns an upper bound of the fragments of one stripe with a report that can be checked under `map`.
+    pub fn count_reported_fragments_max(&self, map: &PoolMap) -> usize {
+        let due_reports = self.deferred_reports.iter().filter(|(_, holder)| is_reachable(map, **holder));
+        count_stripe_reports_max(self.reports.iter()) + count_stripe_reports_max(due_reports.map(|(report, _)| report))
     }
 
     pub fn list_reports(&self) -> Vec<(ContainerId, FragmentId)> {
@@ -144,6 +145,16 @@ impl DamageTable {
     }
 }
 
+/// Returns the most of the sorted `reports` that name one stripe.
+fn count_stripe_reports_max<'a>(reports: impl Iterator<Item = &'a (ContainerId, FragmentId)>) -> usize {
+    let counts = reports.scan((None, 0), |(previous_stripe, count), (container, fragment)| {
+        let stripe = (*container, fragment.stripe);
+        *count = if previous_stripe.replace(stripe) == Some(stripe) { *count + 1 } else { 1 };
+        Some(*count)
+    });
+    counts.max().unwrap_or(0)
+}
+
 #[cfg(test)]
 mod tests {
     use epochstore_protocol::{Generation, ServerState};
@@ -156,9 +167,22 @@ mod tests {
         let fragment = FragmentId { stripe: StripeId { generation: Generation(1), client: 2, sequence: 3 }, index: 0 };
         let mut table = DamageTable::default();
         table.defer_report(ContainerId(1), fragment, ServerId(4));
-        assert!(!table.has_due_reports(create_placement(5, &[(ServerId(4), ServerState::Down)]).get_map()));
-        assert!(table.has_due_reports(create_placement(5, &[]).get_map()));
+        assert_eq!(
+            table.count_reported_fragments_max(create_placement(5, &[(ServerId(4), ServerState::Down)]).get_map()),
+            0
+        );
+        assert_eq!(table.count_reported_fragments_max(create_placement(5, &[]).get_map()), 1);
         table.resume_reports();
         assert_eq!(table.list_reports(), [(ContainerId(1), fragment)]);
+    }
+
+    #[test]
+    fn unchecked_reports_count_per_stripe() {
+        let mut table = DamageTable::default();
+        for (sequence, index, expected_count) in [(1, 0, 1), (2, 1, 1), (1, 2, 2)] {
+            let stripe = StripeId { generation: Generation(1), client: 2, sequence };
+            table.insert_report(ContainerId(1), FragmentId { stripe, index });
+            assert_eq!(table.count_reported_fragments_max(create_placement(5, &[]).get_map()), expected_count);
+        }
     }
 }

@@ -94,11 +94,11 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
 
     let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;
     let damage = led_group.damage.lock();
-    let unverified_count = servers.map_or(layout.members.len(), |servers| servers.list_unverified(&damage).len());
-    status.unverified_holder_count = unverified_count as u32 + u32::from(damage.has_due_reports(map));
+    let unverified = servers.map(|servers| servers.list_unverified(&damage));
+    let unverified_count = if unverified.is_none() { layout.members.len() } else { 0 };
+    status.unverified_holder_count = (unverified_count + damage.count_reported_fragments_max(map)) as u32;
     status.rebuild_obstacle = damage.describe_obstacle();
     drop(damage);
-    status.holders.extend(&layout.replicas);
 
     count_damaged_stripes(context, &led_group, &placement, &mut status)?;
     context
@@ -123,6 +123,10 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             }
         })
         .ok()?;
+    // A member on which the index names no fragment can lack none.
+    status.unverified_holder_count +=
+        unverified.iter().flatten().filter(|holder| status.holders.contains(&holder.server)).count() as u32;
+    status.holders.extend(&layout.replicas);
     status.pending_delete_count += context.deletes.get_pending_count(group);
     if usize::from(status.missing_fragment_count_max) > PARITY_FRAGMENT_COUNT {
         let absent: Vec<_> =

@@ -68,6 +68,11 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
         ("slow", describe_servers(status, &status.slow_servers)),
         ("pool service", Some(service)),
         ("rebuild", describe_rebuild(status)),
+        (
+            "verification",
+            (status.unverified_holder_count > 0)
+                .then(|| format!("{} fragment inventories are unverified", status.unverified_holder_count)),
+        ),
         ("scrub", describe_scrub(status)),
         (
             "corruption",

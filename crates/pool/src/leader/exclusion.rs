@@ -9,11 +9,11 @@ use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
+use crate::MembershipChange;
 use crate::detector::{
     FailureKind, Report, confirm_failure, examine_link, is_answering_pings, is_reachable_through, is_serving_requests,
 };
 use crate::node::{Node, run_with_timeout};
-use crate::{MembershipChange, PoolState};
 
 /// A report that has waited for longer is no evidence, and for this long after a refutation its repetitions are ignored.
 const REPORT_LIFETIME: Duration = Duration::from_millis(700);
@@ -163,7 +163,7 @@ impl Leader {
         run_with_timeout(LEADER_TIMEOUT, self.confirm_leadership()).await.ok()?;
         let address = node.view.get_reachable_address(suspect)?;
         let reporter_address = node.view.get_reachable_address(reporter)?;
-        if !self.is_exclusion_allowed() {
+        if !self.is_exclusion_allowed(suspect.server) {
             return None;
         }
         let choose_end = |default_end| {
@@ -190,8 +190,8 @@ impl Leader {
         }
     }
 
-    fn is_exclusion_allowed(&self) -> bool {
-        let is_allowed = self.machine.read_state(PoolState::is_automatic_exclusion_allowed);
+    fn is_exclusion_allowed(&self, server: ServerId) -> bool {
+        let is_allowed = self.machine.read_state(|state| state.can_mark_down(server));
         let warning_time = &mut self.suspects.lock().warning_time;
         if !is_allowed && warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
             *warning_time = Some(Instant::now());

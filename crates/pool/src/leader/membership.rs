@@ -110,7 +110,9 @@ impl Leader {
         while let Some(queued) = next {
             match queued.0 {
                 MembershipChange::Register { previous, .. } => drop(registered.insert(previous.server)),
-                MembershipChange::MarkDown(_) | MembershipChange::SetSpeed(..) => has_failure = true,
+                MembershipChange::MarkDown(_)
+                | MembershipChange::MarkDownWithinFraction(_)
+                | MembershipChange::SetSpeed(..) => has_failure = true,
                 MembershipChange::Readmit(_) | MembershipChange::DeferLeadership(_) => {}
             }
             batch.push(queued);

@@ -1,5 +1,6 @@
 //! The work of the pool service's leader during one term. Nothing here is replicated: a new leader starts afresh.
 
+mod administration;
 mod exclusion;
 mod extension;
 mod horizons;
@@ -8,6 +9,7 @@ mod membership;
 mod redundancy;
 mod replication;
 mod speed;
+mod unused;
 mod voters;
 
 use std::sync::Arc;
@@ -52,7 +54,7 @@ pub(crate) struct Leader {
     confirmation: Coalescer,
     changes: mpsc::Sender<membership::QueuedChange>,
     suspects: Mutex<exclusion::SuspectTable>,
-    /// Held from the redundancy check of an administrator's exclusion until its commit.
+    /// Held from the checks of an administrator's change of the map until its commit.
     exclusion_lock: tokio::sync::Mutex<()>,
     /// Held from the checks of a change of a server's speed until its commit.
     speed_lock: tokio::sync::Mutex<()>,
@@ -112,6 +114,7 @@ impl Leader {
             self.announce_to_absent_servers(node),
             self.maintain_voters(node),
             self.unmark_voters(node),
+            self.track_unused_servers(node),
             expire_pins
         );
     }
@@ -148,24 +151,20 @@ impl Leader {
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
         match request {
-            PoolRequest::Extend(ref servers) => {
-                let _exclusive = self.exclusion_lock.lock().await;
-                self.check_extension(servers.clone()).await?;
-                self.commit_operation(Operation::ExecuteAs(caller, request)).await
-            }
-            PoolRequest::Exclude(servers) => {
-                // Attempts that pass this take `exclusion_lock` in the same order.
-                if let Some(attempt) = attempt {
-                    self.commit_operation(Operation::BeginAttempt(attempt)).await?;
-                }
-                self.exclude_servers(node, caller, servers).await
+            PoolRequest::Extend(_) | PoolRequest::Drain(_) | PoolRequest::Exclude(_) | PoolRequest::Reintegrate(_) => {
+                self.change_servers(node, caller, request, attempt).await
             }
             PoolRequest::GetServiceStatus => {
-                let map_version = self.read_latest_map().await?.version;
-                let membership = self.get_membership();
+                let map = self.read_latest_map().await?;
+                let (map_version, membership) = (map.version, self.get_membership());
+                // `status` takes a listed voter for intact if its server answers.
+                let is_unconfirmed = |id| {
+                    let entry = membership.get_node(&id).and_then(|host| map.get_server(host.server));
+                    self.health.is_disconnected(id) && entry.is_some_and(|entry| entry.is_reachable())
+                };
                 let leader = membership.get_node(&self.leadership.1).map(|host| host.server);
                 let leader = leader.ok_or_else(|| convert_raft_error("the leader is being replaced"))?;
-                let voters = list_voter_servers(&membership, |id| self.is_established_voter(id));
+                let voters = list_voter_servers(&membership, |id| self.is_established_voter(id) && !is_unconfirmed(id));
                 let catalog_usage = self.list_catalog_usage();
                 let quotas = self.machine.read_state(|state| state.get_catalog().quotas.clone());
                 Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage, quotas }))

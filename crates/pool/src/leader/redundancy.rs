@@ -1,7 +1,7 @@
 //! Refuses an administrator's exclusion of servers that stored data still needs.
 //!
 //! The pool map does not show whether the data of an earlier exclusion, failure or replaced disk has been rebuilt, so
-//! the groups' leaders are asked.
+//! the groups' leaders are asked. For a group that does not answer, only the servers that `unused` has logged are rebuilt.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,12 +36,12 @@ impl Leader {
     ) -> Result<PoolReply> {
         let commit_exclusion =
             |servers| self.commit_operation(Operation::ExecuteAs(caller, PoolRequest::Exclude(servers)));
-        let _exclusive = self.exclusion_lock.lock().await;
-        // An exclusion that timed out may still be in the log. This empty one is applied after it.
-        commit_exclusion(Vec::new()).await?;
         let (connector, deadline) = (node.create_connector(), Instant::now() + SETTLE_TIMEOUT);
         loop {
             let map = self.get_map()?;
+            if self.omit_unused_servers(&map, &servers).is_empty() {
+                break;
+            }
             let groups = fetch_group_statuses(&connector, &map, |_| true, STATUS_TIMEOUT).await;
             let is_complete =
                 groups.len() == usize::from(map.parameters.group_count) && self.get_map()?.version == map.version;
@@ -52,7 +52,18 @@ impl Leader {
                 return self.commit_operation(Operation::ExcludeUnused(unused)).await;
             }
             if Instant::now() >= deadline {
-                verdict.and(check_unreported_groups(&*self.get_map()?, &servers))?;
+                verdict?;
+                let (latest_map, unused_servers) =
+                    (self.get_map()?, self.machine.read_state(PoolState::list_unused_servers));
+                let servers = self.omit_unused_servers(&latest_map, &servers);
+                check_unreported_groups(&latest_map, &servers, &unused_servers).map_err(|error| {
+                    // A drain may have ended, which `unused` then logs although some leaders are slow.
+                    let is_draining = |&server: &ServerId| {
+                        map.get_server(server).is_some_and(|entry| entry.state == ServerState::Draining)
+                    };
+                    let group = find_unreported_group(&map, &groups).filter(|_| servers.iter().all(is_draining));
+                    group.map_or(error, |group| create_retried_refusal(group, "it has not reported its holders"))
+                })?;
                 // Otherwise the exclusion of a `Down` server is what lets the pool replace a further failed one.
                 if self.machine.read_state(PoolState::is_automatic_exclusion_allowed) {
                     check_down_servers(&map, &servers, &groups)?;
@@ -62,6 +73,16 @@ impl Leader {
             sleep(RETRY_DELAY).await;
         }
         commit_exclusion(servers).await
+    }
+
+    /// Returns those of `servers` whose exclusion can be a new loss.
+    fn omit_unused_servers(&self, map: &PoolMap, servers: &[ServerId]) -> Vec<ServerId> {
+        let unused_servers = self.machine.read_state(PoolState::list_unused_servers);
+        servers
+            .iter()
+            .copied()
+            .filter(|server| !unused_servers.contains(server) && !is_excluded(map, *server))
+            .collect()
     }
 }
 
@@ -138,19 +159,23 @@ fn create_retried_refusal(group: GroupId, cause: &str) -> Error {
 fn check_down_servers(map: &PoolMap, servers: &[ServerId], groups: &[GroupStatus]) -> Result<()> {
     let mut entries = servers.iter().filter_map(|&server| map.get_server(server));
     let is_any_down = entries.any(|entry| entry.has_started() && entry.state == ServerState::Down);
-    let served_groups = BTreeSet::from_iter(groups.iter().map(|status| status.group));
-    match (0..map.parameters.group_count).map(GroupId).find(|group| !served_groups.contains(group)) {
+    match find_unreported_group(map, groups) {
         Some(group) if is_any_down => Err(create_retried_refusal(group, "it has not reported its holders")),
         _ => Ok(()),
     }
 }
 
-/// Assumes that a group that did not report has data on every server that has ever started.
-fn check_unreported_groups(map: &PoolMap, servers: &[ServerId]) -> Result<()> {
+fn find_unreported_group(map: &PoolMap, groups: &[GroupStatus]) -> Option<GroupId> {
+    let served_groups = BTreeSet::from_iter(groups.iter().map(|status| status.group));
+    (0..map.parameters.group_count).map(GroupId).find(|group| !served_groups.contains(group))
+}
+
+/// Assumes that a group that did not report has data on every server that has ever started, except `unused_servers`.
+fn check_unreported_groups(map: &PoolMap, servers: &[ServerId], unused_servers: &BTreeSet<ServerId>) -> Result<()> {
     let is_any_reachable = servers.iter().any(|&server| is_reachable(map, server));
     let lost = map.iter_servers().filter(|(server, entry)| {
         let is_absent = entry.state == ServerState::Excluded || is_any_reachable && entry.state == ServerState::Down;
-        entry.has_started() && (is_absent || servers.contains(server))
+        entry.has_started() && !unused_servers.contains(server) && (is_absent || servers.contains(server))
     });
     let lost: Vec<_> = lost.map(|(server, _)| server.0).collect();
     let is_new_loss = |&server: &ServerId| lost.contains(&server.0) && !is_excluded(map, server);
@@ -227,7 +252,12 @@ mod tests {
 
     #[test]
     fn earlier_exclusions_count_while_a_group_does_not_report() {
-        let results = [1, 2, 3].map(|server| check_unreported_groups(&build_map(), &[ServerId(server)]).is_ok());
+        let results = [1, 2, 3]
+            .map(|server| check_unreported_groups(&build_map(), &[ServerId(server)], &BTreeSet::new()).is_ok());
         assert_eq!(results, [true, false, false]);
+        let unused_servers = BTreeSet::from([ServerId(0)]);
+        let results =
+            [2, 3].map(|server| check_unreported_groups(&build_map(), &[ServerId(server)], &unused_servers).is_ok());
+        assert_eq!(results, [true, false]);
     }
 }

@@ -34,7 +34,7 @@ pub(crate) use state_machine::StateMachine;
 pub(crate) use survey::{Survey, describe_server};
 pub(crate) use voter::{Voter, VoterSlot};
 
-use crate::state::{BranchId, CatalogDelta, Reconstruction, StoredCatalog};
+use crate::state::{BranchId, CatalogDelta, Reconstruction, ServerChange, StoredCatalog};
 use crate::{Caller, MembershipChange};
 
 pub(crate) type VoterId = u64;
@@ -82,6 +82,7 @@ pub(crate) enum Operation {
     BeginAttempt(UpdateAttempt),
     /// `BeginAttempt`, and if that succeeds, `ExecuteAs`.
     ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
+    ChangeServers(ServerChange),
 }
 
 impl Operation {
@@ -97,7 +98,9 @@ impl Operation {
                     | PoolRequest::ReportUsage(_)
                     | PoolRequest::ReportLogPositions(_)
             ),
-            operation => matches!(operation, Self::ExcludeUnused(_)),
+            operation => {
+                matches!(operation, Self::ExcludeUnused(_) | Self::ChangeServers(ServerChange::Replace { .. }))
+            }
         }
     }
 }

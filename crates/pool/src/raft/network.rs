@@ -1,6 +1,6 @@
 //! Raft messages between voters.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,12 +67,18 @@ impl From<AppendResult<Types>> for AppendReply {
 #[derive(Default)]
 pub(crate) struct PeerHealth {
     loss_times: Mutex<HashMap<VoterId, Instant>>,
+    /// The voters whose connection has failed since their last answer. They may have restarted without their state.
+    disconnected_voters: Mutex<HashSet<VoterId>>,
     state_lost: Notify,
 }
 
 impl PeerHealth {
     pub fn is_lost(&self, id: VoterId) -> bool {
         self.loss_times.lock().get(&id).is_some_and(|&time| time <= Instant::now())
+    }
+
+    pub fn is_disconnected(&self, id: VoterId) -> bool {
+        self.disconnected_voters.lock().contains(&id)
     }
 
     /// Returns once another voter has answered that it no longer has its state.
@@ -82,9 +88,15 @@ impl PeerHealth {
 
     pub fn retain_voters(&self, is_retained: impl Fn(VoterId) -> bool) {
         self.loss_times.lock().retain(|&id, _| is_retained(id));
+        self.disconnected_voters.lock().retain(|&id| is_retained(id));
     }
 
     fn record_result(&self, id: VoterId, error: Option<&Error>) {
+        match error {
+            None => drop(self.disconnected_voters.lock().remove(&id)),
+            Some(Error::Disconnected { .. }) => drop(self.disconnected_voters.lock().insert(id)),
+            Some(_) => {}
+        }
         let mut loss_times = self.loss_times.lock();
         match error {
             None => drop(loss_times.remove(&id)),

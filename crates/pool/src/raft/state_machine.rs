@@ -118,6 +118,7 @@ impl ServiceState {
             }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
             Operation::ExcludeUnused(servers) => result = self.pool.exclude_unused_servers(&servers).and(result),
+            Operation::ChangeServers(change) => result = self.pool.change_servers(&change).and(result),
             Operation::BeginAttempt(attempt) => result = self.attempts.begin_attempt(attempt).and(result),
             Operation::ExecuteAttempt(caller, request, attempt) => {
                 let admission = self.attempts.begin_attempt(attempt);

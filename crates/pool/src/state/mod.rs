@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId, INDEX_REPLICA_COUNT,
-    LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, Snapshot,
+    LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServerInstance, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ use quota::UsageTable;
 pub(crate) use recovery::Reconstruction;
 pub use servers::MembershipChange;
 use servers::ServerTable;
-pub(crate) use servers::is_another_slow_server_allowed;
+pub(crate) use servers::{ServerChange, is_another_slow_server_allowed};
 use tokens::{TokenKey, TokenTable};
 
 /// The pool map, the catalog and the recorded group configurations.
@@ -71,7 +71,7 @@ pub struct PoolState {
 }
 
 /// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits.
-pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>);
+pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>, BTreeSet<ServerId>);
 
 /// Data that saves work and changes no result. It is not stored, and all values compare as equal.
 #[derive(Clone, Debug, Default)]
@@ -167,16 +167,21 @@ impl PoolState {
         self.log_positions.clear();
         if let Some(servers) = &mut self.servers {
             servers.advance_version();
+            // A shorter log can name former holders.
+            servers.unused_servers.clear();
         }
     }
 
     pub(crate) fn export_history(&self) -> StoredHistory {
-        (self.get_versioned_catalog().get_history().clone(), self.log_positions.clone())
+        (self.get_versioned_catalog().get_history().clone(), self.log_positions.clone(), self.list_unused_servers())
     }
 
-    pub(crate) fn import_history(&mut self, (history, log_positions): StoredHistory) {
+    pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers): StoredHistory) {
         self.containers.get_catalog_mut().extend_history(history);
         self.log_positions = log_positions;
+        if let Some(servers) = &mut self.servers {
+            servers.unused_servers = unused_servers;
+        }
     }
 
     /// Returns the recorded configurations, indexed by group id.
@@ -186,6 +191,23 @@ impl PoolState {
 
     pub(crate) fn exclude_unused_servers(&mut self, servers: &[epochstore_protocol::ServerId]) -> Result<()> {
         self.get_servers_mut()?.exclude_unused_servers(servers)
+    }
+
+    pub(crate) fn change_servers(&mut self, change: &ServerChange) -> Result<()> {
+        self.get_servers_mut()?.apply_change(change)
+    }
+
+    /// Returns the servers that are known to be drained or rebuilt.
+    pub(crate) fn list_unused_servers(&self) -> BTreeSet<ServerId> {
+        self.servers.as_ref().map(|servers| servers.unused_servers.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn build_assigned_map(&self) -> Option<PoolMap> {
+        self.servers.as_ref().map(ServerTable::build_assigned_map)
+    }
+
+    pub(crate) fn can_mark_down(&self, server: ServerId) -> bool {
+        self.servers.as_ref().is_some_and(|servers| servers.can_mark_down(server))
     }
 
     /// Applies registrations, failures and readmissions as one map version. Stale changes are skipped.
@@ -200,7 +222,7 @@ impl PoolState {
         self.servers.as_ref()?.find_registration(address, process_token)
     }
 
-    /// Returns whether one more server can be marked `Down` without an administrator.
+    /// Returns whether one more server, whichever it is, can be marked `Down` without an administrator.
     pub fn is_automatic_exclusion_allowed(&self) -> bool {
         self.servers.as_ref().is_some_and(ServerTable::is_automatic_exclusion_allowed)
     }

@@ -4,19 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    Error, GROUP_COUNT_MAX, Incarnation, MapVersion, NewServer, PARITY_FRAGMENT_COUNT, PoolId, PoolMap, PoolParameters,
-    Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerEntry, ServerId, ServerInstance, ServerState,
+    DownCounts, Error, FailureUnit, GROUP_COUNT_MAX, Incarnation, MapVersion, NewServer, PARITY_FRAGMENT_COUNT, PoolId,
+    PoolMap, PoolParameters, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerEntry, ServerId, ServerInstance,
+    ServerState, UP_COUNT_MIN,
 };
 use serde::{Deserialize, Serialize};
 
 /// Upper bound of the length of an address or a fault domain name.
 const LABEL_BYTES_MAX: usize = 255;
-/// Automatic exclusion pauses once one in this many servers is down: the cause is then probably not in the servers.
-const DOWN_FRACTION_DIVISOR: usize = 4;
-/// In a small pool, this many servers can be down although they exceed the fraction.
-const DOWN_COUNT_ALLOWANCE: usize = 3;
-/// Automatic exclusion leaves enough servers for the narrowest stripe.
-const UP_COUNT_MIN: usize = 1 + PARITY_FRAGMENT_COUNT;
 /// At most one in this many servers is slow. If more appear to be, the pool is busy.
 const SLOW_FRACTION_DIVISOR: usize = 16;
 /// In a small pool, up to this many can be slow although they exceed the fraction: one per `SERVER_COUNT_MIN` servers.
@@ -35,8 +30,8 @@ pub enum MembershipChange {
         /// Drawn at random by the process, which recognizes its registration by it.
         process_token: u64,
     },
-    /// Marks a failed instance `Down`, unless automatic exclusion is paused.
-    MarkDown(ServerInstance),
+    /// `MarkDown` in logs from before disk format 5, whose pause ignored fault domains.
+    MarkDownWithinFraction(ServerInstance),
     /// Returns a live instance that is `Down` to the pool, with the same incarnation.
     Readmit(ServerInstance),
     /// Moves an instance that is up to `Slow` or `SlowBackup`, unless too many are slow, or a slow one to `Recovered`,
@@ -44,6 +39,17 @@ pub enum MembershipChange {
     SetSpeed(ServerInstance, ServerState),
     /// Makes an instance that has just registered or been readmitted a backup, until `SetSpeed` lets it lead.
     DeferLeadership(ServerInstance),
+    /// Marks a failed instance `Down`, unless automatic exclusion is paused.
+    MarkDown(ServerInstance),
+}
+
+/// A change that the pool service's leader has checked against the groups' reports or layouts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ServerChange {
+    /// No group has data on these servers, which are not up. Each is skipped unless it still has this `changed_version`.
+    MarkUnused(Vec<(ServerId, MapVersion)>),
+    /// Extends the pool, reintegrates servers, and drains those that they replace.
+    Replace { additions: Vec<NewServer>, reintegrated: Vec<ServerId>, replaced: Vec<ServerId> },
 }
 
 /// What the pool service knows about a server beyond its map entry.
@@ -60,6 +66,9 @@ pub(super) struct ServerTable {
     map: Arc<PoolMap>,
     /// Parallel to `map.servers`.
     records: Vec<ServerRecord>,
+    /// The servers that have not been up since their `MarkUnused`. See `StoredHistory`.
+    #[serde(skip)]
+    pub unused_servers: BTreeSet<ServerId>,
 }
 
 impl TryFrom<(Arc<PoolMap>, Vec<ServerRecord>)> for ServerTable {
@@ -72,7 +81,7 @@ impl TryFrom<(Arc<PoolMap>, Vec<ServerRecord>)> for ServerTable {
                 "server_count={server_count} differs from record_count={record_count}"
             )));
         }
-        Ok(Self { map, records })
+        Ok(Self { map, records, unused_servers: BTreeSet::new() })
     }
 }
 
@@ -88,7 +97,7 @@ impl ServerTable {
             return Err(Error::InvalidArgument(format!("group_count={group_count}; expected 1 to {GROUP_COUNT_MAX}")));
         }
         let parameters = PoolParameters { pool, group_count, initial_server_count: servers.len() as u32 };
-        let mut table = Self { map: Arc::new(PoolMap::new(parameters)), records: Vec::new() };
+        let mut table = Self::try_from((Arc::new(PoolMap::new(parameters)), Vec::new()))?;
         table.extend_pool(servers)?;
         Ok(table)
     }
@@ -99,6 +108,7 @@ impl ServerTable {
 
     /// Continues from the entries of `newest`, above every map version and incarnation that lost log entries can have issued.
     pub fn replace_map(&mut self, newest: &PoolMap) {
+        self.unused_servers.clear();
         let version = MapVersion(self.map.version.max(newest.version).0.saturating_add(LOST_VERSION_COUNT.into()));
         let map = Arc::make_mut(&mut self.map);
         map.version = version;
@@ -192,9 +202,13 @@ impl ServerTable {
         indexes.retain(|&index| self.records[index].assigned_state != ServerState::Excluded);
         self.verify_remaining_servers(&indexes)?;
         // Excluding only servers that are already down makes nothing unreadable, so other failures do not count then.
-        let is_any_reachable = indexes.iter().any(|&index| self.map.servers[index].is_reachable());
+        let is_any_reachable = indexes.iter().any(|&index| {
+            self.map.servers[index].is_reachable() && !self.unused_servers.contains(&ServerId(index as u32))
+        });
         let is_lost = |(index, entry): &(usize, &ServerEntry)| {
-            entry.has_started() && (indexes.contains(index) || is_any_reachable && entry.state == ServerState::Down)
+            entry.has_started()
+                && !self.unused_servers.contains(&ServerId(*index as u32))
+                && (indexes.contains(index) || is_any_reachable && entry.state == ServerState::Down)
         };
         let lost: Vec<_> = self.map.servers.iter().enumerate().filter(is_lost).map(|(index, _)| index).collect();
         if lost.len() > PARITY_FRAGMENT_COUNT {
@@ -230,6 +244,7 @@ impl ServerTable {
         for change in changes {
             let (MembershipChange::Register { previous: instance, .. }
             | MembershipChange::MarkDown(instance)
+            | MembershipChange::MarkDownWithinFraction(instance)
             | MembershipChange::SetSpeed(instance, _)
             | MembershipChange::DeferLeadership(instance)
             | MembershipChange::Readmit(instance)) = *change;
@@ -249,8 +264,10 @@ impl ServerTable {
                             if entry.state.has_substitutes() { ServerState::Recovered } else { assigned_state };
                     }
                 }
-                MembershipChange::MarkDown(_) => {
-                    if entry.is_reachable() && self.is_automatic_exclusion_allowed() {
+                MembershipChange::MarkDownWithinFraction(_)
+                    if !DownCounts::new(&self.map, &[instance.server]).is_within_fraction() => {}
+                MembershipChange::MarkDown(_) | MembershipChange::MarkDownWithinFraction(_) => {
+                    if entry.is_reachable() && self.can_mark_down(instance.server) {
                         self.change_entry(index, version).state = ServerState::Down;
                     }
                 }
@@ -275,6 +292,7 @@ impl ServerTable {
                 }
             }
         }
+        self.unmark_used_servers();
     }
 
     pub fn find_registration(&self, address: &str, process_token: u64) -> Option<ServerInstance> {
@@ -284,11 +302,45 @@ impl ServerTable {
     }
 
     pub fn is_automatic_exclusion_allowed(&self) -> bool {
-        let servers = &self.map.servers;
-        let down_count = servers.iter().filter(|entry| entry.has_started() && entry.state == ServerState::Down).count();
-        let reachable_count = servers.iter().filter(|entry| entry.is_reachable()).count();
-        let down_count_max = DOWN_COUNT_ALLOWANCE.max((down_count + reachable_count) / DOWN_FRACTION_DIVISOR);
-        down_count < down_count_max && reachable_count > UP_COUNT_MIN
+        self.has_spare_server() && DownCounts::new(&self.map, &[]).count_allowed_failures(FailureUnit::Server, 1) > 0
+    }
+
+    pub fn can_mark_down(&self, server: ServerId) -> bool {
+        self.has_spare_server() && DownCounts::new(&self.map, &[server]).is_within_limit()
+    }
+
+    fn has_spare_server(&self) -> bool {
+        self.map.servers.iter().filter(|entry| entry.is_reachable()).count() > UP_COUNT_MIN
+    }
+
+    /// Returns the map in which each server has the state that the administrator chose.
+    pub fn build_assigned_map(&self) -> PoolMap {
+        let mut map = PoolMap::clone(&self.map);
+        map.servers.iter_mut().zip(&self.records).for_each(|(entry, record)| entry.state = record.assigned_state);
+        map
+    }
+
+    pub fn apply_change(&mut self, change: &ServerChange) -> Result<()> {
+        match change {
+            ServerChange::MarkUnused(servers) => {
+                let unchanged = servers.iter().filter(|(server, changed_version)| {
+                    self.map.get_server(*server).is_some_and(|entry| entry.changed_version == *changed_version)
+                });
+                self.unused_servers.extend(unchanged.map(|(server, _)| server));
+            }
+            ServerChange::Replace { additions, reintegrated, replaced } => {
+                let mut table = self.clone();
+                table.extend_pool(additions)?;
+                table.reintegrate_servers(reintegrated)?;
+                table.assign_state(&table.resolve_servers(replaced)?, ServerState::Draining);
+                *self = table;
+            }
+        }
+        Ok(())
+    }
+
+    fn unmark_used_servers(&mut self) {
+        self.unused_servers.retain(|&server| self.map.get_server(server).is_some_and(|entry| !entry.state.is_up()));
     }
 
     /// Issues a map version that changes no entry.
@@ -345,6 +397,7 @@ impl ServerTable {
                 self.change_entry(index, version).state = state;
             }
         }
+        self.unmark_used_servers();
     }
 }
 

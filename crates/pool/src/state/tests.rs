@@ -115,6 +115,44 @@ fn automatic_exclusion_pauses_above_a_fraction() {
 }
 
 #[test]
+fn one_fault_domain_counts_once_in_the_pause_except_in_old_logs() {
+    type MakeChange = fn(ServerInstance) -> MembershipChange;
+    let cases: [(MakeChange, u32, usize); 3] = [
+        (MembershipChange::MarkDown, 8, 17),
+        (MembershipChange::MarkDown, 30, 18),
+        (MembershipChange::MarkDownWithinFraction, 8, 10),
+    ];
+    assert_eq!(encode(&MembershipChange::MarkDownWithinFraction(make_instance(0, 1)))[0], 1);
+    for (make_change, rack_server_count, expected_down_count) in cases {
+        let mut servers = Vec::from_iter((0..40).map(make_server));
+        servers[..rack_server_count as usize].iter_mut().for_each(|server| server.fault_domain = "rack".into());
+        let mut state = PoolState::new(PoolId(1));
+        state.execute_request(NOW, &PoolRequest::Format { servers, group_count: 8 }).unwrap();
+        state.change_membership(&Vec::from_iter((0..40).map(|server| make_registration(server, 0, 1))));
+        state.change_membership(&Vec::from_iter((0..40).map(|server| make_change(make_instance(server, 1)))));
+        let down_count = state.get_map().unwrap().servers.iter().filter(|entry| !entry.is_reachable()).count();
+        assert_eq!(down_count, expected_down_count);
+    }
+}
+
+#[test]
+fn server_is_unused_until_it_is_up_again() {
+    let mut state = create_pool(10);
+    state.change_membership(&[7, 8, 9].map(|server| MembershipChange::MarkDown(make_instance(server, 1))));
+    let version = state.get_map().unwrap().version;
+    let change = ServerChange::MarkUnused([7, 8, 9].map(|server| (ServerId(server), version)).into());
+    state.change_servers(&change).unwrap();
+    let mut restored: PoolState = decode(&encode(&state)).unwrap();
+    restored.import_history(state.export_history());
+    restored.execute_request(NOW, &PoolRequest::Exclude(make_ids(&[0, 1, 7, 8, 9]))).unwrap();
+
+    state.change_membership(&[MembershipChange::Readmit(make_instance(7, 1))]);
+    state.change_membership(&[MembershipChange::MarkDown(make_instance(7, 1))]);
+    state.change_servers(&change).unwrap();
+    assert_refused(&mut state, PoolRequest::Exclude(make_ids(&[0, 1])), "[0, 1, 7]");
+}
+
+#[test]
 fn draining_and_excluded_states_survive_failures_and_restarts() {
     let mut state = create_pool(8);
     state.execute_request(NOW, &PoolRequest::Drain(make_ids(&[0]))).unwrap();

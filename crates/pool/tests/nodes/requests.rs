@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochstore_pool::Caller;
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Epoch, Error, Incarnation, MapVersion, PoolReply, PoolRequest, ServerId, ServerState, UpdateAttempt,
+    Epoch, Error, Incarnation, MapVersion, NewServer, PoolReply, PoolRequest, ServerId, ServerState, UpdateAttempt,
 };
 use futures::future::join_all;
 
@@ -190,4 +190,31 @@ async fn late_attempt_does_not_undo_a_later_update() {
     set_quota(20, 2, 0).await.unwrap();
     assert!(matches!(set_quota(10, 1, 0).await, Err(Error::ConditionFailed(_))));
     assert_eq!(node.watch_catalog().borrow().quotas[&container].limit_bytes, 20);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_attempt_of_a_refused_extension_adds_no_server() {
+    let cluster = Cluster::start(5).await;
+    let make_server = |port| NewServer { address: format!("127.0.0.1:{port}"), fault_domain: "rack".into() };
+    let extend_pool = |ports: &[u16], call, index| {
+        let request = PoolRequest::Extend(ports.iter().copied().map(make_server).collect());
+        cluster.get_node(0).execute_request_as(Caller::SERVER, request, Some(UpdateAttempt { call, index }))
+    };
+    let sockets = [(); 3].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let ports = sockets.each_ref().map(|socket| socket.local_addr().unwrap().port());
+    extend_pool(&ports[..2], 1, 0).await.unwrap();
+    assert!(matches!(extend_pool(&ports[2..], 2, 1).await, Err(Error::InvalidArgument(_))));
+    cluster.execute(0, PoolRequest::Exclude(vec![ServerId(5)])).await.unwrap();
+    assert!(matches!(extend_pool(&ports[2..], 2, 0).await, Err(Error::ConditionFailed(_))));
+    assert_eq!(cluster.get_map(0).servers.len(), 7);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn exclusion_returns_after_the_replacement_of_its_voters() {
+    let cluster = Cluster::start(7).await;
+    let removed = cluster.wait_for_voters(&[]).await[..2].to_vec();
+    let servers = removed.iter().map(|&index| ServerId(index as u32)).collect();
+    cluster.execute(0, PoolRequest::Exclude(servers)).await.unwrap();
+    let voters = cluster.list_voters().await;
+    assert!(voters.iter().all(|voter| !removed.contains(voter)), "voters={voters:?}, removed={removed:?}");
 }
