@@ -12,7 +12,7 @@ the wait and test calls poll. A merged read syncs first.
 **Rejected.** Waiting for other ranks at the start of a non-blocking call can deadlock. Deferring the write until a barrier had
 committed the earlier ones fixed mpiio_nonblocking_write_precedes_blocking. But a tester showed that it then replaced later writes
 (mpiio_deferred_write_replaces_later_write, mpiio_deferred_write_breaks_program_order), and a second barrier can deadlock, so it was undone.
-That case and mpiio_pending_collective_writes_reordered are open. Returning the barrier's request loses the count of the status.
+[The loss is now detected](bug-mpiio-overwritten-request.md). Returning the barrier's request loses the count of the status.
 
 **Cost.** One commit per alternation between files and per non-blocking collective write. Merged reads have no read-ahead.
 

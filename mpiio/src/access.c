@@ -47,13 +47,20 @@ static MPI_Offset advance_pointer(pool_file *file, const access_call *call, int6
     return atomic_fetch_add(&file->shared_pointer, total) + end - etype_count;
 }
 
+// After a failure, `transfer` is empty. The caller frees its `memory` in either case.
+static int prepare_transfer(pool_file *file, const access_call *call, file_transfer *transfer) {
+    *transfer = (file_transfer){
+        .file = file, .view = &file->view, .is_write = call->flags & WRITE, .buffer = (uintptr_t)call->buffer};
+    int error = describe_memory(call, transfer);
+    MPI_Offset offset = advance_pointer(file, call, transfer->byte_count / file->view.etype_bytes);
+    if (!error) error = find_position(&file->view, offset, transfer->byte_count, &transfer->position);
+    if (error) transfer->byte_count = 0;
+    return error;
+}
+
 static int run_access(pool_file *file, access_call call, int64_t *transferred_bytes) {
-    file_transfer transfer = {
-        .file = file, .view = &file->view, .is_write = call.flags & WRITE, .buffer = (uintptr_t)call.buffer};
-    int error = describe_memory(&call, &transfer);
-    MPI_Offset offset = advance_pointer(file, &call, transfer.byte_count / file->view.etype_bytes);
-    if (!error) error = find_position(&file->view, offset, transfer.byte_count, &transfer.position);
-    if (error) transfer.byte_count = 0;
+    file_transfer transfer;
+    int error = prepare_transfer(file, &call, &transfer);
     int transfer_error = call.flags & COLLECTIVE ? transfer_collectively(&transfer) : transfer_independently(&transfer);
     // The program can then tell other ranks of the error without aborting the job.
     if (transfer_error && transfer.is_write) mark_failure_reported(file);
@@ -96,16 +103,27 @@ static int ignore_cancellation(void *byte_count, int is_complete) {
 // Any other request is already complete, and its write continues in the background.
 static int run_nonblocking(pool_file *file, access_call call, MPI_Request *request) {
     *request = MPI_REQUEST_NULL;
-    bool needs_barrier = call.flags & COLLECTIVE && call.flags & WRITE && file->rank_count > 1;
-    // A non-blocking collective call must not wait for other ranks.
-    call.flags &= ~COLLECTIVE;
     int64_t *byte_count = resize_array(NULL, 1, sizeof *byte_count);
-    int error = run_access(file, call, byte_count);
-    if (needs_barrier && !error && (error = sync_rank(file))) mark_failure_reported(file);
-    if (!error) error = PMPI_Grequest_start(query_request, free_request, ignore_cancellation, byte_count, request);
-    if (error) free(byte_count);
-    if (needs_barrier) complete_after_barrier(file->communicator, *request);
-    return error || needs_barrier ? error : PMPI_Grequest_complete(*request);
+    int error = PMPI_Grequest_start(query_request, free_request, ignore_cancellation, byte_count, request);
+    if (error) {
+        free(byte_count);
+        return error;
+    }
+    if (call.flags & COLLECTIVE && call.flags & WRITE && file->rank_count > 1) {
+        file_transfer transfer;
+        error = prepare_transfer(file, &call, &transfer);
+        *byte_count = transfer.byte_count;
+        int write_error = start_collective_write(&transfer, error ? MPI_REQUEST_NULL : *request);
+        free_layout(&transfer.memory);
+        if (!error && !(error = write_error)) return MPI_SUCCESS;
+    } else {
+        // A non-blocking collective call must not wait for other ranks.
+        call.flags &= ~COLLECTIVE;
+        error = run_access(file, call, byte_count);
+    }
+    RETURN_IF_ERROR(PMPI_Grequest_complete(*request));
+    if (error) PMPI_Request_free(request);
+    return error;
 }
 
 static int begin_split(pool_file *file, access_call call) {

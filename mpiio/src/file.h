@@ -2,6 +2,7 @@
 #pragma once
 
 #include <epochstore_files.h>
+#include <sys/param.h>
 #include <sys/queue.h>
 
 #include "errors.h"
@@ -25,6 +26,14 @@ typedef struct {
 
 #define EMPTY_RANGE ((byte_range){INT64_MAX, 0})
 
+static inline byte_range merge_ranges(byte_range left, byte_range right) {
+    return (byte_range){MIN(left.start, right.start), MAX(left.end, right.end)};
+}
+
+static inline bool have_overlap(byte_range left, byte_range right) {
+    return left.start < right.end && right.start < left.end;
+}
+
 // Which calls may have writes in a handle's queue: none, only blocking collective ones, or any.
 typedef enum { QUEUE_EMPTY, QUEUE_COLLECTIVE, QUEUE_INDEPENDENT } queue_state;
 
@@ -37,6 +46,8 @@ typedef struct pool_file {
     // A circular list of this process's handles of the same file.
     struct pool_file *next_handle;
     _Atomic queue_state queue;
+    // The loss of a committed write. Like a failed commit, it fails every later write and sync.
+    _Atomic int write_error;
     // Contains the collective writes that any rank may have queued. It is the same on every rank.
     byte_range collective_range;
     // Contains those of this rank.

@@ -1,3 +1,6 @@
+// A rank writes its part at once, because it must not wait for the others. So another rank's part of an earlier collective
+// write can take effect later. If their ranges overlap, the rank reads its part back when both are committed.
+//
 // MPI has no callback for the progress of a generalized request, so the calls that test requests poll the barriers.
 
 #include "requests.h"
@@ -7,27 +10,102 @@
 #include <stdlib.h>
 
 #include "errors.h"
+#include "expected_bytes.h"
 #include "interpose.h"
+#include "write_order.h"
 
 typedef struct pending_request {
     struct pending_request *next;
+    pool_file *file;
     MPI_Comm communicator;
+    // The barrier is null until this rank has written its part.
     MPI_Request barrier, request;
+    // The negated start and the end of all ranks' writes that the barrier follows. The barrier is their reduction.
+    int64_t bounds[2];
+    // Contains the earlier collective writes that may have been uncommitted at the start of this one.
+    byte_range earlier_range;
+    // This rank's part. `expected` is empty if no earlier write can overlap it.
+    byte_range range;
+    expected_bytes expected;
 } pending_request;
 
+// In the order of their starts.
 static pending_request *pending_requests;
 static atomic_bool has_pending_requests;
-static pthread_mutex_t requests_mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_mutex_t requests_mutex = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
 
-void complete_after_barrier(MPI_Comm communicator, MPI_Request request) {
-    MPI_Request barrier;
-    PMPI_Ibarrier(communicator, &barrier);
-    pending_request *entry = resize_array(NULL, 1, sizeof *entry);
-    pthread_mutex_lock(&requests_mutex);
-    *entry = (pending_request){pending_requests, communicator, barrier, request};
-    pending_requests = entry;
+// Returns the oldest request of `file`, or NULL. The caller holds `requests_mutex`.
+static pending_request *find_first_request(const pool_file *file) {
+    pending_request *entry = pending_requests;
+    while (entry && entry->file != file) entry = entry->next;
+    return entry;
+}
+
+static pending_request *add_request(const file_transfer *transfer) {
+    pool_file *file = transfer->file;
+    byte_range range = find_file_range(transfer->view, transfer->position, transfer->byte_count);
+    byte_range merged = merge_ranges(range, file->collective_range);
+    pending_request *entry = resize_array(NULL, 1, sizeof *entry), **link = &pending_requests;
+    *entry = (pending_request){.file = file,
+                               .communicator = file->communicator,
+                               .barrier = MPI_REQUEST_NULL,
+                               .bounds = {-merged.start, merged.end},
+                               .earlier_range = file->collective_range,
+                               .range = range};
+    file->collective_range = file->rank_range = EMPTY_RANGE;
+    lock_or_exit(&requests_mutex);
+    if (transfer->byte_count > 0 && (find_first_request(file) || have_overlap(range, entry->earlier_range))) {
+        entry->expected = allocate_expected_bytes(transfer);
+    }
+    while (*link) link = &(*link)->next;
+    *link = entry;
     has_pending_requests = true;
     pthread_mutex_unlock(&requests_mutex);
+    return entry;
+}
+
+int start_collective_write(file_transfer *transfer, MPI_Request request) {
+    pending_request *entry = add_request(transfer);
+    int error = transfer_independently(transfer);
+    if (error || (error = sync_rank(entry->file))) mark_failure_reported(entry->file);
+    MPI_Request barrier;
+    PMPI_Iallreduce(MPI_IN_PLACE, entry->bounds, 2, MPI_INT64_T, MPI_MAX, entry->communicator, &barrier);
+    lock_or_exit(&requests_mutex);
+    if (error) free_expected_bytes(&entry->expected);
+    entry->request = error ? MPI_REQUEST_NULL : request;
+    entry->barrier = barrier;
+    pthread_mutex_unlock(&requests_mutex);
+    return error;
+}
+
+int write_spans(pool_file *file, const epochstore_file_span *spans, size_t span_count, const char *data) {
+    RETURN_IF_ERROR(file->write_error);
+    if (!has_pending_requests) return convert_error(epochstore_write_file(file->data, spans, span_count, data));
+    lock_or_exit(&requests_mutex);
+    int error = convert_error(epochstore_write_file(file->data, spans, span_count, data));
+    for (pending_request *entry = pending_requests; entry && !error; entry = entry->next) {
+        int is_same = entry->file == file;
+        if (!entry->expected.data) continue;
+        if (!is_same) epochstore_is_same_file(file->data, entry->file->data, &is_same);
+        if (is_same) apply_write(&entry->expected, spans, span_count, data);
+    }
+    pthread_mutex_unlock(&requests_mutex);
+    return error;
+}
+
+// The barrier of `entry` and those of the file's earlier requests have ended. The caller holds `requests_mutex`.
+static void complete_request(pending_request *entry) {
+    byte_range ordered_range = {-entry->bounds[0], entry->bounds[1]};
+    for (pending_request *later = entry->next; later; later = later->next) {
+        if (later->file == entry->file) later->earlier_range = merge_ranges(later->earlier_range, ordered_range);
+    }
+    if (entry->expected.data && have_overlap(entry->range, entry->earlier_range)) {
+        int error = EVALUATE_IN_CALL(verify_bytes(entry->file, &entry->expected));
+        if (error) mark_failed_write(entry->file, error);
+    }
+    if (entry->request != MPI_REQUEST_NULL) PMPI_Grequest_complete(entry->request);
+    free_expected_bytes(&entry->expected);
+    free(entry);
 }
 
 // Completes the requests whose barriers have ended. Returns whether one of `communicator` remains, or with MPI_COMM_NULL
@@ -35,14 +113,15 @@ void complete_after_barrier(MPI_Comm communicator, MPI_Request request) {
 static bool poll_barriers(MPI_Comm communicator) {
     if (!has_pending_requests) return false;
     bool is_pending = false;
-    pthread_mutex_lock(&requests_mutex);
+    lock_or_exit(&requests_mutex);
     for (pending_request **link = &pending_requests, *entry; (entry = *link);) {
         int is_complete = false;
-        FIND_NEXT(PMPI_Test)(&entry->barrier, &is_complete, MPI_STATUS_IGNORE);
+        if (entry->barrier != MPI_REQUEST_NULL && entry == find_first_request(entry->file)) {
+            FIND_NEXT(PMPI_Test)(&entry->barrier, &is_complete, MPI_STATUS_IGNORE);
+        }
         if (is_complete) {
-            if (entry->request != MPI_REQUEST_NULL) PMPI_Grequest_complete(entry->request);
             *link = entry->next;
-            free(entry);
+            complete_request(entry);
         } else {
             is_pending |= communicator == MPI_COMM_NULL || communicator == entry->communicator;
             link = &entry->next;

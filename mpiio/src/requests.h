@@ -1,10 +1,14 @@
 // Completes the requests of non-blocking collective writes.
 #pragma once
 
-#include <mpi.h>
+#include "transfer.h"
 
-// Collective and non-blocking. Completes the generalized `request`, unless that is null, once every rank has called this.
-void complete_after_barrier(MPI_Comm communicator, MPI_Request request);
+// Collective and non-blocking. Commits this rank's part. Unless that fails, it completes the generalized `request` once
+// every rank has done so. A rank whose arguments are invalid takes part with an empty transfer and a null request.
+int start_collective_write(file_transfer *transfer, MPI_Request request);
 
-// Completes the requests of `communicator`. Every rank must have started their barriers.
+// Calls epochstore_write_file(), and updates the bytes that the pending requests of the same file expect.
+int write_spans(pool_file *file, const epochstore_file_span *spans, size_t span_count, const char *data);
+
+// Completes the requests of `communicator`. It waits until every rank has started them.
 void finish_requests(MPI_Comm communicator);

@@ -4,6 +4,7 @@
 #include <string.h>
 #include <sys/param.h>
 
+#include "requests.h"
 #include "write_order.h"
 
 // Upper bounds of the packed copy of noncontiguous memory, and of the runs of one call into the library.
@@ -39,9 +40,9 @@ static int transfer_packed_bytes(file_transfer *transfer, int64_t start, int64_t
             batch_end += span.length * span.count;
         }
         size_t length = batch_end - batch_start;
-        error = convert_error(transfer->is_write
-                                  ? epochstore_write_file(file->data, spans, span_count, data + batch_start)
-                                  : epochstore_read_file(file->data, spans, span_count, data + batch_start, &length));
+        error = transfer->is_write
+                    ? write_spans(file, spans, span_count, data + batch_start)
+                    : convert_error(epochstore_read_file(file->data, spans, span_count, data + batch_start, &length));
         if (!error) transfer->transferred_bytes += length;
         // Later batches could find bytes that were appended since, and the count would include this one's zeros.
         if ((int64_t)length < batch_end - batch_start) break;

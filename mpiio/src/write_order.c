@@ -6,6 +6,7 @@
 #include <sys/param.h>
 
 #include "interpose.h"
+#include "requests.h"
 
 enum { TREE_DEGREE = 16 };
 
@@ -22,10 +23,14 @@ static void exit_immediately(void) {
     _Exit(EXIT_FAILURE);
 }
 
-static void lock_order_mutex(void) {
-    if (pthread_mutex_lock(&order_mutex) == 0) return;
+void lock_or_exit(pthread_mutex_t *mutex) {
+    if (pthread_mutex_lock(mutex) == 0) return;
     report_error(MPI_ERR_IO, "aborting the job, because a signal handler has interrupted a commit with an MPI call");
     exit_immediately();
+}
+
+static void lock_order_mutex(void) {
+    lock_or_exit(&order_mutex);
 }
 
 // A forked child cannot commit its parent's writes, and may have inherited `order_mutex` in the locked state.
@@ -79,11 +84,21 @@ void mark_queued_writes(pool_file *file, queue_state kind) {
     pthread_mutex_unlock(&order_mutex);
 }
 
+void mark_failed_write(pool_file *file, int error) {
+    file->write_error = error;
+    mark_queued_writes(file, QUEUE_INDEPENDENT);
+}
+
+static int sync_handle(pool_file *file) {
+    RETURN_IF_ERROR(convert_error(epochstore_sync_file(file->data)));
+    return file->write_error;
+}
+
 // Commits the queue of `file` if its state is at least `state_min`. The caller holds `order_mutex`. A failed queue keeps
 // its state, so every later commit repeats the failure until mark_failure_reported().
 static int commit_queue(pool_file *file, queue_state state_min) {
     if (file->queue < state_min) return MPI_SUCCESS;
-    int error = convert_error(epochstore_sync_file(file->data));
+    int error = sync_handle(file);
     // The readers of a deleted file fail too.
     if (error == MPI_SUCCESS || error == MPI_ERR_NO_SUCH_FILE) file->queue = QUEUE_EMPTY;
     return error;
@@ -109,7 +124,7 @@ bool has_writable_handle(pool_file *file) {
 
 int sync_rank(pool_file *file) {
     RETURN_IF_ERROR(commit_other_handles(file));
-    return convert_error(epochstore_sync_file(file->data));
+    return sync_handle(file);
 }
 
 void mark_failure_reported(pool_file *file) {
@@ -149,6 +164,7 @@ void commit_queued_writes(void) {
 }
 
 int sync_all_ranks(pool_file *file) {
+    finish_requests(file->communicator);
     file->collective_range = file->rank_range = EMPTY_RANGE;
     int error = sync_rank(file);
     lock_order_mutex();
@@ -160,10 +176,6 @@ int sync_all_ranks(pool_file *file) {
     }
     pthread_mutex_unlock(&order_mutex);
     return reduce_error(file->communicator, error);
-}
-
-static byte_range merge_ranges(byte_range left, byte_range right) {
-    return (byte_range){MIN(left.start, right.start), MAX(left.end, right.end)};
 }
 
 // Describes a collective write of consecutive ranks.
@@ -215,6 +227,7 @@ static void reduce_summary(const pool_file *file, write_summary *summary, int64_
 // Collective writes commute unless two ranks write the same byte, so they stay queued and small ones are still packed.
 // That is certain if the calls advance through the file, or if each rank stays within its own segment.
 int order_collective_write(pool_file *file, byte_range range) {
+    finish_requests(file->communicator);
     int error = commit_other_handles(file);
     lock_order_mutex();
     if (!error) error = commit_queue(file, QUEUE_INDEPENDENT);
@@ -224,11 +237,10 @@ int order_collective_write(pool_file *file, byte_range range) {
     write_summary summary = {error, range, merge_ranges(file->rank_range, range), true};
     reduce_summary(file, &summary, 1);
     RETURN_IF_ERROR(summary.error);
-    byte_range current = summary.current, queued = file->collective_range;
-    if (!summary.is_ascending && current.start < queued.end && queued.start < current.end) {
+    if (!summary.is_ascending && have_overlap(summary.current, file->collective_range)) {
         RETURN_IF_ERROR(sync_all_ranks(file));
     }
-    file->collective_range = merge_ranges(file->collective_range, current);
+    file->collective_range = merge_ranges(file->collective_range, summary.current);
     file->rank_range = merge_ranges(file->rank_range, range);
     return MPI_SUCCESS;
 }

@@ -1,7 +1,12 @@
 // Decides when queued writes are committed, so that they take effect in the order that the program can observe.
 #pragma once
 
+#include <pthread.h>
+
 #include "file.h"
+
+// Locks the error-checking `mutex`. It ends the process if this is a signal handler that has interrupted the holder.
+void lock_or_exit(pthread_mutex_t *mutex);
 
 // Starts and ends the ordering of `file` with this process's other handles.
 void track_handle(pool_file *file);
@@ -9,6 +14,9 @@ void untrack_handle(pool_file *file);
 
 // Records that a write call of the given `kind` has succeeded, and that its bytes may still be queued.
 void mark_queued_writes(pool_file *file, queue_state kind);
+
+// Records that a write whose call has succeeded is lost. That is reported like a failed commit.
+void mark_failed_write(pool_file *file, int error);
 
 // Commits the writes that this process has queued through other handles of the same file. Every access calls it first.
 int commit_other_handles(pool_file *file);

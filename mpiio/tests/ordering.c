@@ -133,6 +133,54 @@ static void test_nonblocking_collective_writes(MPI_File file) {
     }
 }
 
+// Rank 1 commits its part of the second collective write before rank 0 commits its part of the first.
+static void test_overwritten_requests(const char *name) {
+    for (case_index = 0; case_index < 2; case_index++) {
+        MPI_File file = open_file(MPI_COMM_WORLD, name, MODE);
+        MPI_Request requests[] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+        if (case_index == 0) CHECK_OK(MPI_File_write_at_all(file, 1, "o", rank == 0, MPI_CHAR, MPI_STATUS_IGNORE));
+        if (rank == 0) wait_for_reader();
+        if (case_index == 1) CHECK_OK(MPI_File_iwrite_at_all(file, 1, "o", rank == 0, MPI_CHAR, &requests[0]));
+        CHECK_OK(MPI_File_iwrite_at_all(file, 10 + rank, "x", 1, MPI_CHAR, &requests[1]));
+        CHECK_OK(MPI_File_iwrite_at_all(file, 0, "new", 3 * rank, MPI_CHAR, &requests[2]));
+        if (rank == 1) wait_for_reader();
+        for (int index = 0; index < 3; index++) CHECK_OK(MPI_Wait(&requests[index], MPI_STATUS_IGNORE));
+        CHECK_EQUAL(MPI_File_sync(file), MPI_ERR_IO);
+        CHECK_EQUAL(MPI_File_close(&file), MPI_ERR_IO);
+    }
+}
+
+// The ranges of interleaved writes overlap, but each rank overwrites only its own bytes.
+static void test_interleaved_requests(const char *name) {
+    enum { RUN_LENGTH = 10000, RUN_COUNT = 3, LENGTH = RUN_COUNT * RUN_LENGTH, WRITE_COUNT = 5, SHIFT = 3001 };
+    static int values[WRITE_COUNT][LENGTH], expected[LENGTH], actual[LENGTH];
+    for (case_index = 0; case_index < 2; case_index++) {
+        MPI_File file = open_file(MPI_COMM_WORLD, name, MODE);
+        MPI_Request requests[WRITE_COUNT];
+        MPI_Datatype filetype;
+        int starts[][RUN_COUNT] = {{0, 2 * RUN_LENGTH, 4 * RUN_LENGTH}, {6 * RUN_LENGTH, 0, 2 * RUN_LENGTH}};
+        MPI_Type_create_indexed_block(RUN_COUNT, RUN_LENGTH, starts[case_index], MPI_INT, &filetype);
+        MPI_Type_commit(&filetype);
+        CHECK_OK(MPI_File_set_view(file, rank * RUN_LENGTH * sizeof(int), MPI_INT, filetype, "native", MPI_INFO_NULL));
+        for (int step = 0; step < WRITE_COUNT; step++) {
+            int start = step * SHIFT, count = LENGTH - 2 * start, *buffer = values[step];
+            for (int index = 0; index < count; index++) expected[start + index] = buffer[index] = rand() / (rank + 1);
+            if (step == 0) {
+                CHECK_OK(MPI_File_write_at_all(file, start, buffer, count, MPI_INT, MPI_STATUS_IGNORE));
+            } else if (step == 3) {
+                CHECK_OK(MPI_File_iwrite_at(file, start, buffer, count, MPI_INT, &requests[step]));
+            } else {
+                CHECK_OK(MPI_File_iwrite_at_all(file, start, buffer, count, MPI_INT, &requests[step]));
+            }
+        }
+        for (int step = 1; step < WRITE_COUNT; step++) CHECK_OK(MPI_Wait(&requests[step], MPI_STATUS_IGNORE));
+        CHECK_OK(MPI_File_read_at(file, 0, actual, LENGTH, MPI_INT, MPI_STATUS_IGNORE));
+        for (int index = 0; index < LENGTH; index++) CHECK_EQUAL(actual[index], expected[index]);
+        CHECK_OK(MPI_File_close(&file));
+        MPI_Type_free(&filetype);
+    }
+}
+
 // Each rank advances through its own segment, and then overwrites the next rank's.
 static void test_collective_segments(MPI_File file) {
     enum { SEGMENT_LENGTH = 4 };
@@ -198,6 +246,8 @@ int main(int argument_count, char **arguments) {
     test_nonblocking_collective_writes(file);
     test_collective_segments(file);
     CHECK_OK(MPI_File_close(&file));
+    test_overwritten_requests(arguments[1]);
+    test_interleaved_requests(arguments[1]);
     if (rank == 0) test_handles_of_one_rank(arguments[1]);
     test_growing_file(arguments[1]);
     return MPI_Finalize();

@@ -2,6 +2,7 @@
 
 Rank 0, which is 2 s late, writes "old" in the first MPI_File_iwrite_at_all. Rank 1 writes "new" to the same bytes in the second.
 Both then call MPI_Waitall. The control waits between the calls. Promise: IO3 (consecutive collective writes). Kind: plain use.
+Otherwise the close must fail on every rank.
 """
 
 from file_support import run_mpi_python
@@ -19,12 +20,18 @@ first = file.Iwrite_at_all(0, [b"old", b""][rank])
 if sys.argv[1] == "True":
     first.Wait()
 MPI.Request.Waitall([first, file.Iwrite_at_all(0, [b"", b"new"][rank])])
-file.Close()
+try:
+    file.Close()
+except MPI.Exception as error:
+    print("refused" if error.Get_error_class() == MPI.ERR_IO else error)
 """
 
 
 def check_behaviour(pool):
-    run_mpi_python(2, PROGRAM, IS_CONTROL)
+    output = run_mpi_python(2, PROGRAM, IS_CONTROL)
+    if output.count("refused") == 2 and not IS_CONTROL:
+        return "the close failed on both ranks"
+    assert_equal(output, "", "errors of the close")
     assert_equal(read_pool_file("data"), b"new", "contents after both collective writes")
     return "the later write replaced the earlier one"
 
