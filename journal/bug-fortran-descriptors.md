@@ -15,36 +15,41 @@ gfortran 15.2 with optimization rounds the size of `transfer(text, [0_int64])` d
   pointers uses `span`. A whole assumed-size array no longer compiles. The standard calls this generic interface ambiguous;
   gfortran accepts it because `checkpoint` has an assumed type in some procedures and an assumed rank in the others.
 - `memcpy` copies the descriptor. `transfer` gets explicit sizes.
-- gfortran 12 initializes the `span` of a section, so `p(3:6)` is refused. Later versions copy an uninitialized one, so there the
-  procedures of fixed rank are `contiguous`, except for inputs of rank 2 before version 16.
-- Two kinds of argument cannot be `contiguous`. The caller would copy the values of a get with `memory_start` back over other
-  threads' elements, and gfortran 12 to 16 crash on packing an absent optional argument. There a `span` above the element size and
-  below 2^40 is refused, since it may be a structure's size or stack garbage.
+- No other argument's address depends on `span`. One above the element size and below 2^40 is refused, since it may be a
+  structure's size or stack garbage. So is the descriptor of a structure, which gfortran passes for `transpose(cells%salinity)`.
+- `texts(3:6)` of a `character(:)` array has a wrong address with every dummy argument, because gfortran 12 to 16 multiply by the
+  length that the array had on entry to the scope. Its descriptor equals that of a valid section. But such an array is
+  allocated, so text values are refused unless they are a whole allocatable array or pointer, a temporary, static, or on the
+  caller's stack. Whole `character(:)` variables have procedures of their own for that.
 
 **Rejected.** The first fix declared all values `contiguous`. A second tester showed that gfortran then passes `transpose(a) * 2`
 untransposed before version 16, does not pack a function's pointer, and copies every assumed-shape argument, with `-Ofast` to the
 stack. `transpose(cshift(a, 1))` arrives as a valid descriptor, so it cannot be corrected. With `target` or `bind(c)`, `p(3:6)`
-has a wrong address.
+has a wrong address. The second fix kept `contiguous` for gfortran 13 and later, which still overflowed the stack, and did not
+pack `associate` names.
+
+A whole component pointer as `start` or `shape` of a definition, and `p(:4)`, were right in 0.4.0 and are refused. Their
+descriptors equal those of `p(2:5)`, whose address is wrong, with `class(*)` and `pointer` dummy arguments too. `contiguous`
+crashes on an absent optional argument.
 
 Treating only a `span` of 0 as uninitialized leaves stack garbage. Refusing for all gets would stop restarts into
 assigned arrays at random. `memory_start` therefore selects a procedure of its own, which takes a null address for an absent
 optional argument of the caller.
 
-**No fix** exists for `texts(3:6)` of a `character(:)` array (fortran_deferred_length_section). gfortran 12 to 16 pass a wrong
-address to assumed-rank, assumed-shape, assumed-size, `contiguous`, `class(*)`, `type(*)` and `bind(c)` dummy arguments. The
-descriptor equals that of a valid section, so no refusal is possible either.
+**Open.** A section of a `character(:)` array is not detected as `names` or `dimension_names`, where a whole array has the same
+descriptor, nor through a pointer to a fixed array. With gfortran 16, neither is a function's component pointer with a lower
+bound of 0 as `names`. With 12, `p => a` can copy an uninitialized `span`, which a put of `p` uses if it is plausible.
+Versions 13 and 14 are untested.
 
-**Open** with gfortran 13 and later, where `p(3:6)` and a section of an assigned array have equal descriptors, so that a refusal
-would stop correct programs at random. Up to 15, an `associate` name of a component pointer, a put of its section of rank 2, and
-such a pointer as `starts` select other elements (fortran_15_pointer_alias_wrong_elements). So can a function's component pointer
-as `names`. Assumed-shape arguments are copied (fortran_15_put_overflows_stack). Versions 13 and 14 are untested.
-With 12, `p => a` copies an uninitialized `span` if `a` was assigned without `target`, and a put or get of `p` then uses it.
-
-**Cost.** Assumed-rank arguments do not compile as values, and the type of `checkpoint` is not checked in puts and gets.
+**Cost.** With gfortran 13 and later, stack garbage can cause the refusal of a section of an assigned array, which 0.4.0 then
+transferred wrongly. Correct sections and dummy arguments of allocated text arrays are refused.
+Assumed-rank arguments do not compile as values, and the type of `checkpoint` is not checked in puts and gets.
 docs/c-and-fortran.md lists the refusals. The module compiles in about 19 s at `-O2` on a loaded host; it took 5 s. The branches for other
 compilers are untested.
 
 **Tests.** crates/ffi/tests/descriptors.f90 and layouts.F90 with gfortran 12, 15 and 16. Cases: fortran_put_of_assigned_array,
 fortran_started_get_of_assigned_array, fortran_pointer_section, fortran_assumed_size_from_zero,
 fortran_empty_section_put_refused, fortran_empty_section_get_refused, fortran_module_fails_with_gfortran_15,
-fortran_transposed_expression_not_transposed, fortran_function_pointer_wrong_elements, fortran_put_overflows_stack.
+fortran_transposed_expression_not_transposed, fortran_function_pointer_wrong_elements, fortran_put_overflows_stack,
+fortran_15_put_overflows_stack, fortran_15_pointer_alias_wrong_elements, fortran_transposed_component_wrong_elements,
+fortran_deferred_length_section.

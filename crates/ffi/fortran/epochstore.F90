@@ -6,10 +6,6 @@
 
 #ifdef __GFORTRAN__
 #define PACKED_BY_CALLER , contiguous
-! Before version 13, the `span` of a section is initialized, so a section of a pointer to a component can be refused.
-#if __GNUC__ < 13
-#define HAS_SECTION_SPAN
-#endif
 ! Its preprocessor has no operator that joins tokens.
 #define EXPAND_NAME(name) name
 #define JOIN_NAMES(prefix,suffix) EXPAND_NAME(prefix)EXPAND_NAME(_)EXPAND_NAME(suffix)
@@ -19,18 +15,7 @@
 #define JOIN_NAMES(prefix,suffix) JOIN_TOKENS(prefix,suffix)
 #endif
 
-#ifdef HAS_SECTION_SPAN
-#define PACKED_SECTION
-#else
-#define PACKED_SECTION PACKED_BY_CALLER
-#endif
-! Before version 16, gfortran does not transpose `transpose(a) * 2` for a `contiguous` argument.
-#if __GNUC__ < 16
-#define PACKED_MATRIX
-#else
-#define PACKED_MATRIX PACKED_BY_CALLER
-#endif
-
+#include "epochstore_addresses.inc"
 #include "epochstore_bindings.inc"
 #include "epochstore_descriptors.inc"
 #include "epochstore_indexes.inc"

@@ -5,6 +5,7 @@
 
 module epochstore_descriptors
   use, intrinsic :: iso_c_binding
+  use epochstore_addresses
   use epochstore_bindings, only: c_memcpy
   implicit none
   private
@@ -16,6 +17,7 @@ module epochstore_descriptors
   integer, parameter, public :: UNKNOWN_ATTRIBUTE = 3
 #ifdef __GFORTRAN__
   public :: descriptor_t, get_descriptor, get_descriptor_with_span, needs_packing, pack_array, unpack_elements
+  public :: is_possible_heap_section
 
   type, bind(c) :: dimension_t
     ! In elements.
@@ -66,15 +68,20 @@ contains
   end function
 
   ! Whether an argument that the caller has not packed may be a pointer to a component. Its `span` may equally be
-  ! uninitialized, and a section of such a pointer has a wrong address.
-  logical function has_unknown_layout(values)
+  ! uninitialized, and a section of such a pointer has a wrong address. `transpose(cells%salinity)` is passed as `cells`.
+  logical function has_unknown_layout(values, is_contiguous_argument)
     type(*), intent(in) :: values(..)
+    logical, intent(in), optional :: is_contiguous_argument
 #ifdef __GFORTRAN__
-    integer(c_int64_t), parameter :: STRUCTURE_BYTES_LIMIT = 2_c_int64_t**40
+    integer, parameter :: STRUCTURE_TYPE_CODE = 5
     type(descriptor_t) :: descriptor
     descriptor = get_descriptor_with_span(values)
     has_unknown_layout = rank(values) > 0 .and. all(get_extent(descriptor%dimensions) > 0) .and. &
-                         descriptor%span > descriptor%element_bytes .and. descriptor%span < STRUCTURE_BYTES_LIMIT
+                         (descriptor%span > descriptor%element_bytes .or. descriptor%type_code == STRUCTURE_TYPE_CODE)
+    ! gfortran 16 leaves the `span` of such an argument uninitialized if it is a temporary, whose lower bounds are 0.
+    if (__GNUC__ >= 16 .and. present(is_contiguous_argument)) then
+      if (is_contiguous_argument .and. descriptor%dimensions(1)%lower_bound == 0) has_unknown_layout = .false.
+    end if
 #else
     has_unknown_layout = .false.
 #endif
@@ -105,8 +112,10 @@ contains
     descriptor%span = 0
   end function
 
+  ! A `span` that no structure can have is uninitialized, and becomes 0.
   type(descriptor_t) function get_descriptor_with_span(values) result(descriptor)
     type(*), intent(in), target :: values(..)
+    integer(c_int64_t), parameter :: STRUCTURE_BYTES_LIMIT = 2_c_int64_t**40
     ! `volatile` keeps the optimizer from comparing the interface with that of memcpy.
     type(c_funptr), volatile :: function_address
     procedure(copy_descriptor), pointer :: copy
@@ -115,6 +124,18 @@ contains
     call c_f_procpointer(function_address, copy)
     unused = copy(descriptor, values, c_sizeof(descriptor) - &
                   (size(descriptor%dimensions) - rank(values)) * c_sizeof(descriptor%dimensions(1)))
+    if (descriptor%span < 0 .or. descriptor%span >= STRUCTURE_BYTES_LIMIT) descriptor%span = 0
+  end function
+
+  ! Whether `values`, which is no whole allocatable array or pointer, may be a section of one. A section has lower bounds
+  ! of 1, and a temporary has 0.
+  logical function is_possible_heap_section(values) result(is_possible)
+    type(*), intent(in) :: values(..)
+    type(descriptor_t) :: descriptor
+    descriptor = get_descriptor(values)
+    is_possible = rank(values) > 0 .and. descriptor%element_bytes > 0 .and. &
+                  all(descriptor%dimensions%lower_bound == 1 .and. get_extent(descriptor%dimensions) > 0)
+    if (is_possible) is_possible = .not. is_static_or_stack_address(descriptor%address)
   end function
 
   elemental integer(c_ptrdiff_t) function get_extent(axis)

@@ -57,6 +57,14 @@
 #define RANK_NUMBER allocatable
 #define RANK_SHAPE (..)
 #include "epochstore_specifics.inc"
+#ifdef IS_TEXT
+#define TEXT_ATTRIBUTE pointer
+#define INPUT_ATTRIBUTES pointer
+#include "epochstore_deferred_texts.inc"
+#define TEXT_ATTRIBUTE allocatable
+#define INPUT_ATTRIBUTES allocatable, intent(in)
+#include "epochstore_deferred_texts.inc"
+#endif
 #else
 #define MEMORY_START_TYPE type(*), dimension(..)
 #define RANK_NUMBER 0

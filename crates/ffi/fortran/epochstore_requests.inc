@@ -164,9 +164,7 @@ contains
     if (request%code /= EPOCHSTORE_OK) return
     request%extents = extents_t(size(starts, 1, c_int), max(size(starts, 2, c_size_t), 0_c_size_t), stored_starts, &
                                 c_null_ptr)
-#ifdef HAS_SECTION_SPAN
     call check_layout('starts', starts, request%code)
-#endif
     if (.not. present(counts)) return
     call check_layout('counts', counts, request%code)
     request%extents%counts = store_columns('counts', counts, 0)
@@ -196,8 +194,12 @@ contains
   ! Prepares the boxes once, for variables of `shape`. Column i of `starts` and `counts` describes box i.
   subroutine epochstore_create_decomposition(run, shape, decomposition, starts, counts, status)
     integer(epochstore_handle), intent(in) :: run
+#if __GNUC__ < 16
+    type(*), intent(in) PACKED_BY_CALLER :: shape(..)
+#else
     type(*), intent(in) :: shape(..)
-    type(*), intent(in) PACKED_MATRIX :: starts(..)
+#endif
+    type(*), intent(in) :: starts(..)
     integer(epochstore_handle), intent(out) :: decomposition
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status

@@ -10,22 +10,16 @@
 #define VALUES_SHAPE (..)
 #endif
 
-#if !defined(IS_INTERFACE) || RANK_NUMBER == 0 && !defined(VALUES_ATTRIBUTE)
+#if !defined(IS_INTERFACE) || !defined(VALUES_ATTRIBUTE)
 #define INPUT_TYPE ELEMENT, intent(in)
 #define OUTPUT_TYPE ELEMENT, intent(inout)
 #elif defined(IS_POINTER)
 ! With `intent(in)` it would also match a target, and with `intent(inout)` no function result.
 #define INPUT_TYPE ELEMENT, pointer
 #define OUTPUT_TYPE ELEMENT, pointer
-#elif defined(VALUES_ATTRIBUTE)
+#else
 #define INPUT_TYPE ELEMENT, allocatable, intent(in)
 #define OUTPUT_TYPE ELEMENT, allocatable, intent(inout)
-#elif RANK_NUMBER == 2
-#define INPUT_TYPE ELEMENT PACKED_MATRIX, intent(in)
-#define OUTPUT_TYPE ELEMENT PACKED_SECTION, intent(inout)
-#else
-#define INPUT_TYPE ELEMENT PACKED_SECTION, intent(in)
-#define OUTPUT_TYPE ELEMENT PACKED_SECTION, intent(inout)
 #endif
 
 ! A pointer also matches the procedure of its rank. gfortran accepts both in one generic interface only because
@@ -125,7 +119,7 @@ BEGIN_GENERIC(epochstore_put_extents)
     HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
     INPUT_TYPE :: values VALUES_SHAPE
-    type(*), intent(in) PACKED_MATRIX :: starts(..)
+    type(*), intent(in) :: starts(..)
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status
     STATEMENT(call write_array(EXTENTS_REQUEST, attribute, checkpoint, name, values, status, starts, counts))
@@ -139,7 +133,7 @@ BEGIN_GENERIC(epochstore_get_extents)
     HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
     OUTPUT_TYPE :: values VALUES_SHAPE
-    type(*), intent(in) PACKED_MATRIX :: starts(..)
+    type(*), intent(in) :: starts(..)
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status
     STATEMENT(call read_array(EXTENTS_REQUEST, attribute, checkpoint, name, values, status, starts, counts))

@@ -76,6 +76,44 @@
     call read_array(DECOMPOSED_REQUEST, ALLOCATABLE_ATTRIBUTE, checkpoint, name, values, status, &
                     decomposition=decomposition, caller_address=c_loc(values))
   end subroutine
+#elif defined(__GFORTRAN__)
+  ! Converts the arguments of assumed rank to scalars. An absent optional argument of the caller has a null address.
+  subroutine transfer_texts(kind, is_write, attribute, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable)
+    integer, intent(in) :: kind, attribute
+    logical, intent(in) :: is_write
+    type(*), intent(in), target :: checkpoint
+    character(*), intent(in), target :: name(..)
+    character(*) :: values(..)
+    integer, optional, target :: status(..)
+    type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
+    character(*), intent(in), optional, target :: variable(..)
+    integer(epochstore_handle), pointer :: handle
+    character(len(name)), pointer :: scalar_name
+    integer, pointer :: scalar_status
+    call c_f_pointer(c_loc(checkpoint), handle)
+    call c_f_pointer(c_loc(name), scalar_name)
+    scalar_status => null()
+    if (present(status)) call c_f_pointer(c_loc(status), scalar_status)
+    if (present(variable)) then
+      call run_transfer(c_loc(variable), len(variable))
+    else
+      call run_transfer(c_null_ptr, 0)
+    end if
+
+  contains
+
+    subroutine run_transfer(variable_address, variable_length)
+      type(c_ptr), intent(in) :: variable_address
+      integer, intent(in) :: variable_length
+      character(variable_length), pointer :: scalar_variable
+      call c_f_pointer(variable_address, scalar_variable)
+      if (is_write) then
+        call write_array(kind, attribute, handle, scalar_name, values, scalar_status, SELECTION_ARGUMENTS, scalar_variable)
+      else
+        call read_array(kind, attribute, handle, scalar_name, values, scalar_status, SELECTION_ARGUMENTS, scalar_variable)
+      end if
+    end subroutine
+  end subroutine
 #endif
 
   subroutine write_array(kind, attribute, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, &
@@ -92,8 +130,9 @@
     request => create_request(kind, read_handle(checkpoint), name, get_shape(values, attribute), &
                               SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition)
     request%is_pointer = attribute == POINTER_ATTRIBUTE
-#ifdef HAS_SECTION_SPAN
     if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
+#if defined(__GFORTRAN__) && defined(IS_TEXT)
+    if (attribute == NO_ATTRIBUTE) call check_text_address(values, request%code)
 #endif
     if (request%code == EPOCHSTORE_OK) call write_any_rank(request, values)
     call finish_request(request, status)
@@ -115,8 +154,9 @@
                               SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition, &
                               caller_address=caller_address)
     request%is_pointer = attribute == POINTER_ATTRIBUTE
-#ifdef HAS_SECTION_SPAN
     if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
+#if defined(__GFORTRAN__) && defined(IS_TEXT)
+    if (attribute == NO_ATTRIBUTE) call check_text_address(values, request%code)
 #endif
     if (request%code == EPOCHSTORE_OK) call read_any_rank(request, values)
     call finish_request(request, status)

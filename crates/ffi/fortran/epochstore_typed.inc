@@ -21,6 +21,8 @@ module TRANSFER_MODULE
 #ifdef __GFORTRAN__
   public :: get_box_int32, get_box_int64
 #endif
+#elif defined(__GFORTRAN__)
+  public :: transfer_texts
 #endif
 
 contains

@@ -69,9 +69,7 @@ contains
       if (get_data_type(fill_value) /= data_type) code = reject_argument('fill_value is not of data_type ' // data_type)
     end if
     if (present(incremental)) variable%is_incremental = merge(1_c_int, 0_c_int, incremental)
-#ifdef HAS_SECTION_SPAN
-    call check_layout('names', names, code)
-#endif
+    call check_layout('names', names, code, is_contiguous_argument=.true.)
     call store_names(arena, 'names', names, addresses, code)
     allocate (variables(size(addresses)), source=variable)
     variables%name = addresses

@@ -40,7 +40,9 @@ contains
     if (index(epochstore_get_error_message(), expected_text) == 0) error stop epochstore_get_error_message()
   end subroutine
 
-  subroutine test_assigned_arrays()
+  ! gfortran 13 and later copy the uninitialized `span`, which may look like the size of a structure.
+  subroutine test_assigned_arrays(is_span_plausible)
+    logical, intent(in) :: is_span_plausible
     integer, allocatable :: source(:, :), blocking(:, :), starts(:, :), points(:), lengths(:)
     integer, allocatable, asynchronous :: started(:, :)
     integer :: start(2)
@@ -57,11 +59,19 @@ contains
     call epochstore_get(reader, 'grid', blocking, [start(1), 1])
     if (any(blocking /= source)) error stop 'wrong values in a whole assigned array'
     blocking(:, 2:) = -source(:, 2:)
-    call epochstore_get(reader, 'grid', blocking(:, 2:), [1, 2])
+    call epochstore_get(reader, 'grid', blocking(:, 2:), [1, 2], status=status)
+    if (is_span_plausible .and. status /= EPOCHSTORE_OK) then
+      call check_refusal('no reliable layout for values')
+      blocking(:, 2:) = -blocking(:, 2:)
+    end if
     if (any(blocking /= source)) error stop 'wrong values in a section of an assigned array'
     blocking(:, :) = -source
     call epochstore_get(reader, 'grid', blocking, start, lengths, memory_start=start)
-    call epochstore_get_extents(reader, 'grid', points, starts)
+    call epochstore_get_extents(reader, 'grid', points, starts, status=status)
+    if (is_span_plausible .and. status /= EPOCHSTORE_OK) then
+      call check_refusal('no reliable layout for starts')
+      call epochstore_get_extents(reader, 'grid', points, starts + 0)
+    end if
     call epochstore_start_get(reader, 'grid', started)
     call epochstore_wait_for_gets(reader)
     if (any(blocking /= source) .or. any(started /= source) .or. any(points /= [2, 7, 12])) &
@@ -70,17 +80,22 @@ contains
 
   subroutine test_component_pointer(numbers)
     integer, pointer :: numbers(:)
+    integer(epochstore_handle) :: decomposition
     call begin_checkpoint()
+    call epochstore_create_decomposition(run, numbers(4:3:-1), decomposition, reshape([4, 3], [2, 1]), status=status)
+    if (compiler_version() < 'GCC version 16') then
+      call epochstore_put_decomposed(writer, 'grid', [1], decomposition)
+    else
+      call check_refusal('no reliable layout for shape')
+    end if
     call epochstore_put(writer, 'grid', numbers(3:6), start=[1, 1], status=status)
     call commit_and_reopen()
-    if (compiler_version() < 'GCC version 13') then
-      call check_refusal('no reliable layout for values')
-      return
-    end if
-    call epochstore_get(reader, 'grid', numbers(2:5), start=[1, 1])
+    call check_refusal('no reliable layout for values')
+    call epochstore_get(reader, 'grid', numbers(2:5), start=[1, 1], status=status)
+    call check_refusal('no reliable layout for values')
     call epochstore_get(reader, 'grid', numbers(2:5), [1, 2], memory_start=[1, 1], status=status)
     call check_refusal('no reliable layout for values')
-    if (any(numbers /= [1, 3, 4, 5, 6, 6])) error stop 'wrong values in a section of a component pointer'
+    if (any(numbers /= [1, 2, 3, 4, 5, 6])) error stop 'wrong values in a section of a component pointer'
   end subroutine
 
   subroutine check_grid(expected)
@@ -101,6 +116,8 @@ contains
     if (any(points /= [10, 18])) error stop 'wrong values for transposed starts'
     call begin_checkpoint()
     call epochstore_put(writer, 'grid', transpose(cshift(matrix, 1)))
+    call epochstore_put(writer, 'grid', transpose(mesh(:3, :)%number), status=status)
+    call check_refusal('no reliable layout for values')
     call check_grid(cshift(grid, 1, 2))
   end subroutine
 
@@ -109,12 +126,18 @@ contains
     numbers => mesh%number
   end function
 
+  function get_starts() result(starts)
+    integer, pointer :: starts(:, :)
+    starts => mesh(:2, :2)%number
+  end function
+
   function get_corner() result(number)
     integer, pointer :: number
     number => mesh(4, 3)%number
   end function
 
   subroutine test_function_pointers()
+    integer :: points(2)
     mesh%number = grid
     call begin_checkpoint()
     call epochstore_put(writer, 'grid', get_numbers())
@@ -126,6 +149,13 @@ contains
     if (any([mesh%number] /= [0, 0, 0, 0, 5, 6, 7, 8, 0, 0, 0, 12])) error stop 'wrong box in a function result'
     call epochstore_get(reader, 'grid', get_numbers())
     if (any(mesh%number /= grid) .or. any(mesh%padding /= -1)) error stop 'wrong values in a function result'
+    mesh(:2, :2)%number = reshape([1, 2, 4, 3], [2, 2])
+    call epochstore_get_extents(reader, 'grid', points, get_starts(), status=status)
+    if (status /= EPOCHSTORE_OK) then
+      call check_refusal('no reliable layout for starts')
+    else if (any(points /= [5, 12])) then
+      error stop 'wrong starts from a function result'
+    end if
   end subroutine
 
   ! A last upper bound of -1 also marks an assumed size.
@@ -192,10 +222,73 @@ contains
     call epochstore_put(writer, 'grid' // achar(0) // ' ' // achar(0), grid)
     call epochstore_define_variables(writer, names, EPOCHSTORE_STRING, [2, 1], names, fill_value='')
     call epochstore_put(writer, 't2', names, [1, 1])
+    call epochstore_put(writer, 't2', names(2:), [1, 1], status=status)
+    call check_refusal('character(:)')
+    call epochstore_put(writer, 't2', (names(2:)), [2, 1])
     call commit_and_reopen()
     call epochstore_get(reader, 't2', restored, [1, 1])
     if (any(restored /= ['t1', 't2'])) error stop 'wrong texts of deferred length'
   end subroutine
+
+  subroutine test_deferred_lengths()
+    type :: holder_t
+      character(:), allocatable :: texts(:), name
+    end type
+    character(2), parameter :: EXPECTED(3) = ['t1', 't2', 't3']
+    type(holder_t) :: holder
+    character(:), allocatable, target :: texts(:), text
+    character(:), pointer :: view(:)
+    character(2) :: restored(3)
+    allocate (character(2) :: holder%texts(3), texts(3))
+    holder%texts(:) = EXPECTED
+    holder%name = 'ab'
+    text = 'scalar'
+    view => texts
+    call begin_checkpoint()
+    call epochstore_set_attribute(writer, holder%name, holder%texts)
+    call set_with_options(holder%texts)
+    status = -1
+    call set_with_options(holder%texts, 'grid', status)
+    if (status /= EPOCHSTORE_OK) error stop 'no status for texts of deferred length'
+    call epochstore_set_attribute(writer, text(2:3), text)
+    call epochstore_set_attribute(writer, EXPECTED(2), holder%name)
+    call epochstore_set_attribute(writer, get_text(), get_text())
+    call epochstore_set_attribute(writer, 'part', text(4:))
+    call commit_and_reopen()
+    call epochstore_get_attribute(reader, trim(text(3:3)) // 'b', view, variable='grid')
+    restored = texts
+    if (any(restored /= EXPECTED)) error stop 'wrong texts through a pointer of deferred length'
+    call epochstore_get(reader, 'texts', texts, [1], status=status)
+    if (status /= EPOCHSTORE_OK) error stop epochstore_get_error_message()
+    call epochstore_get_attribute(reader, 'ab', texts(3:1:-1), status=status)
+    call check_refusal('character(:)')
+    call epochstore_get_attribute(reader, 'ab', view(3:1:-1), status=status)
+    call check_refusal('character(:)')
+    call epochstore_get_attribute(reader, 'ab', holder%texts(3:1:-1), status=status)
+    call check_refusal('character(:)')
+    call epochstore_get_attribute(reader, 't2', text)
+    if (text /= 'ab' .or. len(text) /= 6) error stop 'wrong component of deferred length'
+    call epochstore_get_attribute(reader, 'ca', text)
+    if (text /= 'scalar') error stop 'wrong scalar of deferred length'
+    call epochstore_get_attribute(reader, 'result', text)
+    call epochstore_get_attribute(reader, 'part', text(2:4))
+    if (text /= 'rlarlt') error stop 'wrong function result or substring of deferred length'
+  end subroutine
+
+  subroutine set_with_options(texts, variable, result_status, start)
+    integer, intent(in), optional :: start(:)
+    character(:), allocatable, intent(in) :: texts(:)
+    character(*), intent(in), optional :: variable
+    integer, intent(out), optional :: result_status
+    call epochstore_define(writer, 'texts', EPOCHSTORE_STRING, [3])
+    call epochstore_put(writer, 'texts', texts, start)
+    call epochstore_set_attribute(writer, 'ab', texts, variable, result_status)
+  end subroutine
+
+  function get_text() result(text)
+    character(:), allocatable :: text
+    text = 'result'
+  end function
 
 end module
 
@@ -211,7 +304,7 @@ program descriptors
   call epochstore_open_run('descriptors', run, create=.true.)
   do word_index = 1, size(STACK_WORDS)
     call fill_stack(STACK_WORDS(word_index))
-    call test_assigned_arrays()
+    call test_assigned_arrays(STACK_WORDS(word_index) == 16 .and. compiler_version() >= 'GCC version 13')
   end do
   cells%number = [1, 2, 3, 4, 5, 6]
   numbers => cells%number
@@ -221,6 +314,7 @@ program descriptors
   call fill_stack(16_int64)
   call test_optional_arguments()
   call test_names()
+  call test_deferred_lengths()
   call test_transposed_expressions()
   call test_function_pointers()
   call test_negative_bounds()

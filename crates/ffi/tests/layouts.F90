@@ -242,13 +242,8 @@ contains
     CHECK_INTEGER_POINTER(integers)
     CHECK_INTEGER_POINTER(holder%numbers)
     CHECK_REALS(salinities)
-#if __GNUC__ < 13
     call epochstore_get(reader, 'put', salinities(:4), status=status); call check_refusal(__LINE__)
     call check_storage(__LINE__)
-#else
-    CHECK_INTEGER_POINTER(integers(:4))
-    CHECK_REALS(salinities(:4))
-#endif
     CHECK_TEXTS_AND_NAMES(labels, TEXTS)
     call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, NUMBERS, labels, status=status)
     call check_refusal(__LINE__)
