@@ -1,5 +1,7 @@
 # Readers divide the deferred index
 
+[bug-index-shard-claims.md](bug-index-shard-claims.md) replaces the claims below.
+
 ## Problem
 
 With 400 decompositions of 8 patches per rank, the commit [defers the directories](bounded-commit.md). The first export then built

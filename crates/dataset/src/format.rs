@@ -208,7 +208,7 @@ pub(crate) fn open_index_object(container: &Container) -> Object {
     container.open_object(INDEX_OBJECT).expect("the id is not reserved for arrays")
 }
 
-/// Returns the akey of the shards and claims of an attempt's `object`.
+/// Returns the akey of the shards of an attempt's `object`.
 pub(crate) fn get_index_akey(object: &Object) -> [u8; 8] {
     (object.get_id().0 as u64).to_be_bytes()
 }

@@ -1,5 +1,7 @@
 //! Variables with their own decompositions, whose directories a commit with tiny thresholds defers.
 
+use std::time::Duration;
+
 use epochstore_client::{ContainerOptions, Error, KeyRange, ObjectId, Pool, PoolFile, ReadPosition, Result, Selection};
 use epochstore_dataset::{CheckpointReader, CheckpointSelector, CheckpointWriter, DataType, Run, VariableDefinition};
 use epochstore_protocol::{Role, TinyThresholds, set_thread_thresholds};
@@ -7,6 +9,7 @@ use futures::future::join_all;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use tokio::time::timeout;
 
 use crate::common::thresholds::COMMIT_THRESHOLD_SEED;
 use crate::common::{build_cluster_options, start_cluster};
@@ -57,7 +60,7 @@ pub async fn run_patch_job(pool: &Pool, seed: u64) -> bool {
 }
 
 #[tokio::test]
-async fn readers_build_only_the_shards_that_they_need_despite_abandoned_claims_or_missing_rights() {
+async fn readers_build_only_the_shards_that_they_need_despite_killed_builders_or_missing_rights() {
     let cluster = start_cluster(&build_cluster_options(5));
     let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
     let run = Run::new(pool.create_container("patches", ContainerOptions::default()).await.unwrap());
@@ -84,14 +87,24 @@ async fn readers_build_only_the_shards_that_they_need_despite_abandoned_claims_o
     assert_eq!(count_shards().await, 1);
 
     let object = run.get_container().open_object(INDEX_OBJECT).unwrap();
-    let store_claims = async |state: &'static str| {
+    let replace_versions = async || {
         for shard in 0..variable_count as u32 {
             let dkey = [b"c", &shard.to_be_bytes()[..]].concat();
-            object.put(&dkey, &checkpoint.get_id().to_be_bytes(), state).await.unwrap();
+            object.put(&dkey, &checkpoint.get_id().to_be_bytes(), "building").await.unwrap();
         }
     };
-    // These are the claims of builders that were killed.
-    store_claims("building").await;
+    // Builders that keep starting to store every shard, and never finish, must not stop a reader.
+    let repeat_replacement = async {
+        loop {
+            replace_versions().await;
+        }
+    };
+    let reader = attach_reader(&pool);
+    tokio::select! {
+        () = repeat_replacement => {}
+        result = timeout(Duration::from_secs(80), verify_variables(&reader, 0..variable_count)) => result.unwrap(),
+    }
+    replace_versions().await;
     let readers = [(); 4].map(|()| attach_reader(&pool));
     join_all(readers.iter().map(|reader| verify_variables(reader, 0..variable_count))).await;
     assert!(count_shards().await > 1);
@@ -101,11 +114,6 @@ async fn readers_build_only_the_shards_that_they_need_despite_abandoned_claims_o
     let marker = load_marker().await.unwrap().value.unwrap();
     verify_variables(&attach_reader(&pool), 0..variable_count).await;
     assert_eq!(load_marker().await.unwrap().value, Some(marker));
-
-    // After a builder has reported a failure, readers build in memory.
-    object.punch_all().await.unwrap();
-    store_claims("failed").await;
-    verify_variables(&attach_reader(&pool), 0..variable_count).await;
 }
 
 async fn write_step(run: &Run, step: i64, random: &mut StdRng, has_gap: bool) -> Result<()> {

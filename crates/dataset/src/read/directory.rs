@@ -37,6 +37,8 @@ pub(crate) struct DirectoryReader {
     shards: LoadCache<(u32, Option<ShardReplacement>), Arc<LoadedShard>>,
     /// Whether this reader may still store shards. `None` in a commit, which neither loads nor stores any.
     is_writable: Option<AtomicBool>,
+    /// Whether this reader has needed a shard that was not stored.
+    pub(super) has_missed_shard: AtomicBool,
 }
 
 /// The first name of an unreadable build of a shard, and whether its replacement may be a stored one.
@@ -85,6 +87,7 @@ impl DirectoryReader {
             build_lock: ().into(),
             shards,
             is_writable: None,
+            has_missed_shard: false.into(),
         }
     }
 
@@ -198,7 +201,7 @@ impl DirectoryReader {
     /// Returns the shards of `variable`, each with its index. There is at least one.
     async fn load_shards(&self, variable: u32) -> Result<Vec<(u32, Arc<LoadedShard>)>> {
         let mut shards = Vec::new();
-        // Concurrent loads would claim all shards for this reader.
+        // Other readers may store the later shards during this one's build.
         for &index in self.variable_shards.get(&variable).ok_or_else(|| build_missing_shard_error(variable))? {
             shards.push((index, self.load_shard(index, self.is_writable.as_ref(), None).await?));
         }
