@@ -22,6 +22,8 @@ _CLOCK_ERROR_SECONDS = 0.25
 _BLOCKED_SECONDS = 4.0
 # A commit waits this long for one of its own ranks that has flushed inside a `with` block, and is then refused.
 _BLOCK_EXIT_TIMEOUT_SECONDS = 5.0
+# Only the refusal at the end of that timeout has this text.
+_BLOCK_EXIT_TIMEOUT_TEXT = "have died inside their `with` block after a flush"
 
 Period = tuple[float, float]
 
@@ -107,7 +109,8 @@ def _check_independence(model: CheckpointModel) -> Iterator[Violation]:
 def _is_explained_by_own_rank(call: Call, model: CheckpointModel, pauses: list[Call]) -> bool:
     """Return whether `call` is a commit that is within the limit, less its wait for a rank and its own pauses."""
     is_refused_commit = call.kind == "commit" and call.error == "ConditionFailedError"
-    if not (is_refused_commit and model.has_flushed_rank_in_block(call.arguments["id"])):
+    has_waited = is_refused_commit and _BLOCK_EXIT_TIMEOUT_TEXT in call.message
+    if not (has_waited and model.has_flushed_rank_in_block(call.arguments["id"])):
         return False
     paused_seconds = sum(
         max(0.0, min(pause.end_time, call.end_time) - max(pause.start_time, call.start_time))

@@ -336,6 +336,7 @@ def refuse_commit_across_pause(history: History, seconds: float, leaves_block: b
     history.add_rank_call(1, "raise_exception", rank=1)
     history.commit_attempt(1, is_acknowledged=False)
     commit = history.calls[-1]
+    commit.message = "1 ranks have died inside their `with` block after a flush, or have not left it"
     commit.end_time = commit.start_time + seconds
     pause = history.add_call("recorder", "pause_client", {"client": "objects-1"})
     pause.start_time, pause.end_time = commit.end_time - 5.1, commit.end_time - 0.1
@@ -345,6 +346,13 @@ def refuse_commit_across_pause(history: History, seconds: float, leaves_block: b
 @define_scenario("P6")
 def wait_longer_than_for_own_rank(history: History, is_altered: bool) -> None:
     refuse_commit_across_pause(history, 9.1 if is_altered else 5.6)
+
+
+@define_scenario("P6")
+def wait_although_refused_before_the_block_timeout(history: History, is_altered: bool) -> None:
+    commit = refuse_commit_across_pause(history, 5.6)
+    if is_altered:
+        commit.message = "step 0 cannot commit: a rank has failed"
 
 
 @define_scenario("P6")
