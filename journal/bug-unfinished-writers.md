@@ -7,29 +7,24 @@ good one. A Python worker with two copies of a handle hid one that never started
 
 **Cause.** A flush was taken for the end of a rank's puts, and a handle for a process.
 
-**Fix.** A flush before the close stores `Unclosed`, and a process's copies for further variables store `SharedProcess`. Either makes
-the coverage rule stricter (`CoverageRule`). The MPI helper closes before it commits.
+**Fix.** A flush before the close stores `Unclosed`, and a process's further copies store `SharedProcess`. If a handle is
+unclosed, or only such copies reach the writer count, the attempt must itself write every element of every variable, including
+the latest checkpoint's variables (`verify_full_coverage`). The MPI helper closes before it commits.
 
-**Rejected.** No exact fix exists. A rank that died after a flush has stored the same as one that waits at a barrier,
-and a correct process pool also has several copies per process. Requiring a close, or counting processes, would refuse
-every commit of those documented programs. Still undetected: a death after a flush in a variable's first checkpoint or
-in a continued incremental variable, variables that only the dead rank defines, and a Python worker that dies between
-two puts outside a `with` block.
+**Rejected.** Two earlier fixes compared element counts with the previous checkpoint, and exempted fill values and copies of one
+variable. Testers then lost parts of first checkpoints. A rank that died after a flush has stored the same as one that waits at a
+barrier, and a process pool the same as a job with a missing worker. So every rule that commits their partial variables also
+commits the faulty job's. Tests that committed partial variables after only a flush required that loss, and now close their ranks.
+Always requiring a close would stop every program that was built with the MPI helper of 0.4.0.
 
-**Cost.** One more small write for a rank that flushes before it closes. A program whose sparse variables shrink must
-close its handles before the commit.
+**Open.** A rank that dies after a flush is not detected if it would only have overwritten elements, or added new variables or
+attributes (`rank_dies_before_overwrite`). A Python worker outside a `with` block counts as finished after each put.
 
-**Regressions.** A second model, as a tester, found two in the first fix.
-
-- A process pool with the documented writer count could not commit a sparse variable. A fill value now always exempts a
-  variable from the `SharedProcess` rule, and copies of the same variable count as separate tasks. The rule therefore
-  detects less: a writer count below the documented one can still hide a worker. A correct pool whose tasks write parts
-  of different new variables without fill values is still refused, since it stores the same as the faulty job.
-- Counting a sparse variable loaded all ranks' point lists. Above 131,072 scattered elements the commit now compares the
-  directory's sums, in which overlapping puts count repeatedly. Growing overlap can therefore hide a loss there, and
-  shrinking overlap needs a close.
+**Cost.** One more small write for a rank that flushes before it closes. A program with partial, omitted or continued incremental
+variables must close its handles before the commit, and its writer count must count processes.
 
 **Tests.** `variable_may_lose_elements_only_if_all_ranks_have_closed`,
+`unclosed_rank_cannot_omit_a_variable_or_continue_an_incremental_one`,
 `test_copies_in_one_process_do_not_hide_a_missing_worker`, `test_process_pool_commits_partial_variables`. Cases
-`rank_dies_after_flush`, `writer_count_counts_handles`, `process_pool_refuses_sparse_variable` and
-`flushed_rank_commit_loads_all_points`.
+`rank_dies_after_flush`, `first_checkpoint_commits_without_dead_rank`, `writer_count_counts_handles`,
+`second_copy_hides_missing_worker`, `process_pool_refuses_sparse_variable` and `flushed_rank_commit_loads_all_points`.

@@ -24,7 +24,8 @@ class Run(Container):
         reclaimed, and their writes raise `FencedError`. Incremental variables continue from the base checkpoint.
 
         With `writer_count`, the commit fails unless that many writers have finished. The result is one writer, and each
-        unpickled or forked copy is another once it has put, flushed or left a `with` block.
+        process with an unpickled or forked copy is another once that has put, flushed or left a `with` block. Further
+        copies in a process count only if every element of every variable is written.
         """
         step = check_step(step)
         if writer_count is not None:

@@ -146,22 +146,10 @@ class _LocalWriter:
         self.has_ended = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
-        self._token = object()
-        self._has_variable = False
         if not is_owner:
-            native.configure_copy(is_process_shared=not self._register_use(None))
-
-    def _register_use(self, variable_name: str | None) -> bool:
-        """Return whether this is the process's first writer of `variable_name`, or of the attempt for `None`."""
-        key = (self.process_id, self.native.export_handle())
-        return _first_writer_tokens.setdefault(key, {}).setdefault(variable_name, self._token) is self._token
-
-    def register_variable(self, name: str) -> None:
-        """Count a further copy of one variable as another task of a process pool, and so as a separate writer."""
-        if not self.is_owner and not self._has_variable:
-            self._has_variable = True
-            if not self._register_use(name):
-                self.native.configure_copy(is_process_shared=False)
+            token = object()
+            first_token = _first_writer_tokens.setdefault((self.process_id, native.export_handle()), token)
+            native.configure_copy(is_process_shared=first_token is not token)
 
     @property
     def is_synchronous(self) -> bool:
@@ -254,8 +242,8 @@ class _LocalWriter:
 
 # A WeakSet cannot be iterated while another thread adds to it.
 _local_writers: set[weakref.ref[_LocalWriter]] = set()
-# Identifies a process's first writers of an attempt, by process id and exported handle, and then by variable.
-_first_writer_tokens: dict[tuple[int, bytes], dict[str | None, object]] = {}
+# Identifies a process's first copy of an attempt, by process id and exported handle.
+_first_writer_tokens: dict[tuple[int, bytes], object] = {}
 
 
 def _flush_before_fork() -> None:
@@ -466,7 +454,6 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         super().__init__(name, self._definition)
         self.checkpoint = _WorkerView(checkpoint)
         self._set_native(native)
-        checkpoint._get_native().register_variable(name)
 
     @property
     def fill_value(self) -> Any:
@@ -528,9 +515,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         self.checkpoint._get_native().run_put(write_values)
 
     def _attach_native(self) -> _native.VariableWriter:
-        local = self.checkpoint._get_native()
-        local.register_variable(self.name)
-        return local.native.attach_variable(self.name, self._definition)
+        return self.checkpoint._get_native().native.attach_variable(self.name, self._definition)
 
     def _convert_values(self, values: ArrayLike) -> NDArray[Any]:
         return convert_values(values, self.dtype, f"the values of variable {self.name!r}", lambda: self.fill_value)

@@ -79,7 +79,21 @@ def test_commit_requires_the_writer_count(run: epochstore.Run) -> None:
         checkpoint.commit()
 
 
-def test_copies_in_one_process_do_not_hide_a_missing_worker(run: epochstore.Run) -> None:
+@pytest.mark.parametrize("fill_value", [None, -1])
+def test_copies_in_one_process_do_not_hide_a_missing_worker(run: epochstore.Run, fill_value: int | None) -> None:
+    def write_elements(step: int, indexes: list[int]) -> None:
+        with run.begin_checkpoint(step, writer_count=3) as checkpoint:
+            message = pickle.dumps(checkpoint.define("v", 2, "i8", fill_value=fill_value))
+            for index in indexes:
+                pickle.loads(message)[index] = step
+
+    for step in (1, 2):
+        with pytest.raises(epochstore.ConditionFailedError, match="fewer processes than writer_count"):
+            write_elements(step, [0, 0])
+        write_elements(step, [0, 1])
+
+
+def test_copies_of_different_variables_do_not_hide_a_missing_worker(run: epochstore.Run) -> None:
     checkpoint = run.begin_checkpoint(1, writer_count=3)
     for variable in checkpoint.define_many(["u", "v"], 2, "i8"):
         pickle.loads(pickle.dumps(variable))[0] = 1
@@ -90,7 +104,7 @@ def test_copies_in_one_process_do_not_hide_a_missing_worker(run: epochstore.Run)
 def test_process_pool_commits_partial_variables(run: epochstore.Run) -> None:
     with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
         for step, (names, fill_value, length) in enumerate([("uv", -1, 2), ("uv", -1, 1), ("ww", None, 1)]):
-            with run.begin_checkpoint(step, writer_count=3) as checkpoint:
+            with run.begin_checkpoint(step, writer_count=2) as checkpoint:
                 for name in names:
                     variable = checkpoint.define(name, 2, "i8", fill_value=fill_value)
                     executor.submit(variable.put, slice(length), 1).result()

@@ -79,7 +79,7 @@ impl<'a> BlockWorker<'a> {
         let checkpoint = CheckpointWriter::attach(self.pool, self.blocks.checkpoint.clone())?;
         let variable = checkpoint.define_variable(VARIABLE_NAME, self.blocks.definition.clone()).await?;
         variable.put(&block.clone().into(), values.as_bytes(), &MemoryLayout::Dense).await?;
-        Ok(checkpoint.flush().await?)
+        Ok(checkpoint.close().await?)
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::attempt_record::{AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt};
 use crate::background::RunningCommit;
-use crate::coverage::{CoverageRule, verify_coverage, verify_rewrite};
+use crate::coverage::{verify_coverage, verify_full_coverage, verify_rewrite};
 use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
 use crate::incremental::history::SharedHistory;
 use crate::incremental::{ArraySources, IncrementalAccess, remove_omitted_arrays};
@@ -23,7 +23,7 @@ use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
 use crate::write::{WriterTable, merge_records, sort_flush_records, verify_writers};
-use crate::{CheckpointInfo, CheckpointReader, Run};
+use crate::{CheckpointInfo, CheckpointReader, Run, VariableReader};
 
 /// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
 const UNAVAILABLE_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -134,7 +134,7 @@ impl Ownership {
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let (states, block_dkeys) =
             self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
-        let rule = verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
+        let unfinished_cause = verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let stored = Box::pin(self.store_manifest(states)).await?;
         let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
@@ -145,7 +145,7 @@ impl Ownership {
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
         let _promotion_guard = self.run.shared.promotion_lock.lock().await;
-        self.verify_candidate(&candidate, stored, rule).await?;
+        self.verify_candidate(&candidate, stored, unfinished_cause).await?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
         self.run.shared.job.lock().record_commit(self, &manifest);
         Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
@@ -196,18 +196,27 @@ impl Ownership {
         &self,
         candidate: &Snapshot,
         (head, manifest): (ManifestHead, Arc<Manifest>),
-        rule: CoverageRule,
+        unfinished_cause: Option<String>,
     ) -> Result<()> {
         let container = self.run.get_container();
         // A deletion either precedes this check, or removes the candidate afterwards.
         let ((), checkpoints) = tokio::try_join!(self.verify_intact(), self.run.load_checkpoints())?;
         let candidate =
             CheckpointReader::new(container, self.attempt, candidate.clone()).with_manifest(head, manifest)?;
+        let is_inherited = |variable: &VariableReader| match &variable.storage {
+            Storage::Array(array) => self.inherited_arrays.contains_key(array.get_name()),
+            Storage::Streams(..) => false,
+        };
+        if let Some(cause) = unfinished_cause {
+            let latest = checkpoints.into_iter().next_back();
+            let latest = latest.map(|(attempt, snapshot)| CheckpointReader::new(container, attempt, snapshot));
+            return verify_full_coverage(&candidate, latest, is_inherited, &cause).await;
+        }
         let mut variables = Vec::new();
         for variable in candidate.list_variables().await? {
             let loss = match &variable.storage {
                 // It has every element of its base, which need not be the latest checkpoint.
-                Storage::Array(array) if self.inherited_arrays.contains_key(array.get_name()) => continue,
+                _ if is_inherited(&variable) => continue,
                 Storage::Array(_) => self.history.lock().describe_loss(&variable.name),
                 Storage::Streams(..) => None,
             };
@@ -216,7 +225,7 @@ impl Ownership {
                 None => variables.push(variable),
             }
         }
-        verify_coverage(&self.run, variables, checkpoints, rule).await
+        verify_coverage(&self.run, variables, checkpoints).await
     }
 
     async fn finish_commit(&self) -> Result<()> {

@@ -14,8 +14,6 @@ use crate::{CheckpointReader, Run, VariableReader};
 
 /// A commit checks this many variables, or loads this many manifests, at once.
 const CONCURRENT_LOAD_COUNT: usize = 32;
-/// A commit loads the lists of at most this many scattered elements to count those of a partial variable.
-const SCATTERED_COUNT_MAX: u64 = 1 << 17;
 
 /// How much of a variable was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,32 +22,6 @@ pub struct Coverage {
     pub element_count: u64,
     /// The count of those that read as the fill value because no rank wrote them.
     pub unwritten_count: u64,
-}
-
-/// The reasons to suspect that a rank is missing although all known writers have flushed. Each makes a commit stricter.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct CoverageRule {
-    /// The count of the writers that may have died after a flush. With any, no variable may have fewer elements than before.
-    pub(crate) unclosed_count: usize,
-    /// Whether fewer processes than the writer count have flushed. A new variable then needs a fill value if it is incomplete.
-    pub(crate) lacks_processes: bool,
-}
-
-impl CoverageRule {
-    fn describe_remedy(self) -> String {
-        if self.unclosed_count > 0 {
-            format!(
-                "{} ranks have died after a flush, or must close their handles before the commit",
-                self.unclosed_count
-            )
-        } else if self.lacks_processes {
-            "fewer processes than writer_count have flushed, so a worker may not have started; write every element, or \
-             declare a fill value"
-                .into()
-        } else {
-            "write every element, or declare a fill value".into()
-        }
-    }
 }
 
 impl VariableReader {
@@ -79,16 +51,15 @@ impl VariableReader {
 }
 
 /// Fails if one of `variables` has unwritten elements and no fill value, although the latest of the run's `checkpoints`
-/// that has it wrote it completely, or if it violates `rule`.
+/// that has it wrote it completely.
 pub(crate) async fn verify_coverage(
     run: &Run,
     variables: Vec<VariableReader>,
     checkpoints: BTreeMap<AttemptId, Snapshot>,
-    rule: CoverageRule,
 ) -> Result<()> {
     let mut remaining = variables;
     remaining.retain(|variable| {
-        (variable.definition.fill_value.is_none() || rule.unclosed_count > 0)
+        variable.definition.fill_value.is_none()
             && variable.find_directory().is_none_or(|directory| !directory.tiling.is_exact())
     });
     let loads = checkpoints.into_iter().rev().map(|(attempt, snapshot)| async move {
@@ -104,13 +75,12 @@ pub(crate) async fn verify_coverage(
     while !remaining.is_empty()
         && let Some(checkpoint) = readers.next().await
     {
-        match run_checks(remaining.iter().map(|variable| compare_variable(variable, &checkpoint, rule)).collect()).await
-        {
+        match run_checks(remaining.iter().map(|variable| compare_variable(variable, &checkpoint)).collect()).await {
             Err(Error::EpochReclaimed { .. }) if !run.load_checkpoints().await?.contains_key(&checkpoint.attempt) => {}
             // A damaged checkpoint must not keep the job from writing a complete one.
             Err(error @ (Error::DataUnreadable(_) | Error::Corrupt(_))) => {
                 for variable in &remaining {
-                    if variable.definition.fill_value.is_none() && !variable.is_complete().await? {
+                    if !variable.is_complete().await? {
                         return Err(error);
                     }
                 }
@@ -119,12 +89,40 @@ pub(crate) async fn verify_coverage(
             result => remaining = result?,
         }
     }
-    for variable in remaining.iter().filter(|_| rule.lacks_processes) {
-        if variable.definition.fill_value.is_none() && !variable.definition.is_incremental {
-            reject_gap(variable, format!("and no fill value; {}", rule.describe_remedy())).await?;
+    Ok(())
+}
+
+/// Fails unless `candidate` has every variable of `latest`, and has itself written all elements of its variables. No less
+/// suffices if a writer may be unfinished, for the reason `cause`.
+pub(crate) async fn verify_full_coverage(
+    candidate: &CheckpointReader,
+    latest: Option<CheckpointReader>,
+    is_inherited: impl Fn(&VariableReader) -> bool,
+    cause: &str,
+) -> Result<()> {
+    let reject_variable = |name: &str, reason: &str| {
+        let step = candidate.get_step();
+        Err(Error::ConditionFailed(format!("step {step} cannot commit: variable {name:?} {reason}, and {cause}")))
+    };
+    let variables = candidate.list_variables().await?;
+    for variable in variables.iter().filter(|variable| !variable.definition.shape.contains(&0)) {
+        if is_inherited(variable) {
+            return reject_variable(&variable.name, "may have elements of its base");
+        } else if !variable.is_complete().await? {
+            return reject_variable(&variable.name, "has unwritten elements");
         }
     }
-    Ok(())
+    let Some(latest) = latest else { return Ok(()) };
+    let names = foldhash::HashSet::from_iter(variables.iter().map(|variable| &variable.name));
+    let expected_variables = match latest.list_variables().await {
+        // A deleted or damaged checkpoint must not keep the job from writing a complete one.
+        Err(Error::EpochReclaimed { .. } | Error::DataUnreadable(_) | Error::Corrupt(_)) => return Ok(()),
+        result => result?,
+    };
+    match expected_variables.iter().find(|variable| !names.contains(&variable.name)) {
+        Some(variable) => reject_variable(&variable.name, &format!("of step {} is missing", latest.get_step())),
+        None => Ok(()),
+    }
 }
 
 /// Returns the variables that `checks` yield.
@@ -133,12 +131,8 @@ async fn run_checks(checks: Vec<impl Future<Output = Result<Option<VariableReade
     Ok(results.into_iter().flatten().collect())
 }
 
-/// Fails if `variable` lacks elements that `checkpoint` and `rule` require. Returns the variable if `checkpoint` lacks it.
-async fn compare_variable(
-    variable: &VariableReader,
-    checkpoint: &CheckpointReader,
-    rule: CoverageRule,
-) -> Result<Option<VariableReader>> {
+/// Fails if `variable` is incomplete, but complete in `checkpoint`. Returns the variable if `checkpoint` lacks it.
+async fn compare_variable(variable: &VariableReader, checkpoint: &CheckpointReader) -> Result<Option<VariableReader>> {
     let earlier = match checkpoint.open_variable(&variable.name).await {
         Err(Error::NotFound(_)) => return Ok(Some(variable.clone())),
         result => result?,
@@ -153,34 +147,12 @@ async fn compare_variable(
     if is_unchanged || variable.is_complete().await? {
         return Ok(None);
     }
-    let (step, remedy) = (checkpoint.get_step(), rule.describe_remedy());
     if earlier.is_complete().await? {
-        reject_gap(variable, format!("although step {step} wrote it completely; {remedy}")).await?;
-    } else if rule.unclosed_count > 0
-        && variable.definition.shape == earlier.definition.shape
-        && has_fewer_elements(variable, &earlier).await?
-    {
-        return Err(Error::ConditionFailed(format!(
-            "step {} cannot commit: variable {:?} has unwritten elements, and step {step} wrote more elements; {remedy}",
-            variable.checkpoint.get_step(),
-            variable.name,
-        )));
+        let step = checkpoint.get_step();
+        let reason = format!("although step {step} wrote it completely; write every element, or declare a fill value");
+        reject_gap(variable, reason).await?;
     }
     Ok(None)
-}
-
-/// Above [`SCATTERED_COUNT_MAX`], an element counts once for each different put that contains it.
-async fn has_fewer_elements(variable: &VariableReader, earlier: &VariableReader) -> Result<bool> {
-    if let (Storage::Streams(checkpoint, index), Storage::Streams(earlier_checkpoint, earlier_index)) =
-        (&variable.storage, &earlier.storage)
-    {
-        let sum = checkpoint.index.sum_regions(*index).await?;
-        let earlier_sum = earlier_checkpoint.index.sum_regions(*earlier_index).await?;
-        if sum.scattered_count.max(earlier_sum.scattered_count) > SCATTERED_COUNT_MAX {
-            return Ok(sum.element_count < earlier_sum.element_count);
-        }
-    }
-    Ok(variable.measure_coverage(false).await?.element_count < earlier.measure_coverage(false).await?.element_count)
 }
 
 /// Fails if the incremental `variable` has unwritten elements, whose earlier values are missing because of `loss`.

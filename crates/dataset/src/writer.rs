@@ -245,8 +245,8 @@ impl CheckpointWriter {
             .fetch_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1));
     }
 
-    /// Returns when every earlier put and declaration of this handle is durable, or with the first failure. Each rank flushes
-    /// before the commit.
+    /// Returns when every earlier put and declaration of this handle is durable, or with the first failure. Each other rank
+    /// calls [`Self::close`] before the commit.
     pub async fn flush(&self) -> Result<()> {
         self.shared.decompositions.clear();
         self.shared.output.flush().await
@@ -258,7 +258,8 @@ impl CheckpointWriter {
     ///
     /// It fails with [`Error::ConditionFailed`] if a writer is missing, has unflushed puts or has reported a failure, after
     /// a rollback, and if a variable without a fill value has unwritten elements although the latest checkpoint that has it
-    /// wrote it completely. If a writer has not called [`Self::close`], no variable may have fewer elements than there.
+    /// wrote it completely. If a writer has not called [`Self::close`], the attempt must write every element of
+    /// every variable, including those of the latest checkpoint.
     /// Any failure aborts the attempt.
     pub async fn commit(&self) -> Result<CheckpointInfo> {
         let result = self.spawn_commit().await?.await;

@@ -278,12 +278,12 @@ int epochstore_attach_checkpoint(epochstore_handle run,
                                  size_t length,
                                  epochstore_handle *checkpoint);
 
-// Returns when every earlier put through this handle is durable, or with the first failure. Each process flushes
-// before the commit.
+// Returns when every earlier put through this handle is durable, or with the first failure.
 int epochstore_flush(epochstore_handle checkpoint);
 
 // Flushes, then makes the checkpoint complete, atomically over all processes and variables. Only the process that
-// began it can commit, after all others have flushed. A repeated call returns the same result.
+// began it can commit, after all others have closed their handles. If one has only flushed, every element of every
+// variable must be written. A repeated call returns the same result.
 int epochstore_commit(epochstore_handle checkpoint);
 
 // Starts epochstore_commit() in the background. Call that or epochstore_close() later for the result. The next

@@ -125,8 +125,7 @@ pub unsafe extern "C" fn epochstore_attach_checkpoint(
     })
 }
 
-/// Returns when every earlier put through this handle is durable, or with the first failure. Each process flushes
-/// before the commit.
+/// Returns when every earlier put through this handle is durable, or with the first failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_flush(checkpoint: Handle) -> c_int {
     run_call(|| {
@@ -136,7 +135,8 @@ pub extern "C" fn epochstore_flush(checkpoint: Handle) -> c_int {
 }
 
 /// Flushes, then makes the checkpoint complete, atomically over all processes and variables. Only the process that
-/// began it can commit, after all others have flushed. A repeated call returns the same result.
+/// began it can commit, after all others have closed their handles. If one has only flushed, every element of every
+/// variable must be written. A repeated call returns the same result.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_commit(checkpoint: Handle) -> c_int {
     run_call(|| {

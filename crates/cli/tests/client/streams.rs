@@ -144,7 +144,7 @@ async fn a_directory_of_several_pages_finds_every_block_and_every_gap() {
             rank.define_variable("field", define_words(&shape)).await?.put(&slab, &words, DENSE).await?;
             let scalar = Selection::new(&[], &[]).into();
             rank.define_variable("time", define_words(&[])).await?.put(&scalar, &encode_words([5]), DENSE).await?;
-            rank.flush().await
+            rank.close().await
         };
         try_join_all((0..EDGE * EDGE).map(choose_block).map(write_block)).await?;
         owner.commit().await
@@ -187,6 +187,7 @@ async fn declarations_of_different_ranks_merge_at_the_commit() {
     assert!(matches!(second.open_variable("w").await, Err(Error::NotFound(_))));
     first.flush().await.unwrap();
     assert_eq!(second.open_variable("w").await.unwrap().get_definition().shape, [2]);
+    first.close().await.unwrap();
     // A refused declaration leaves nothing to flush.
     assert!(matches!(first.set_attributes(&build_units("m")).await, Err(Error::AlreadyExists(_))));
     owner.commit().await.unwrap();

@@ -17,14 +17,6 @@ use crate::format::{
 use crate::geometry::{Pattern, Union, measure_union};
 use crate::{Attribute, Hyperslab};
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct RegionSum {
-    /// An upper bound of the count of written elements. It is exact unless different puts overlap.
-    pub(crate) element_count: u64,
-    /// The count of the elements in regions that are not boxes.
-    pub(crate) scattered_count: u64,
-}
-
 pub(crate) struct CheckpointIndex {
     /// The attempt's object.
     pub(crate) object: Object,
@@ -112,21 +104,6 @@ impl CheckpointIndex {
     pub(crate) async fn measure_coverage(&self, variable: u32) -> Result<Union> {
         let measure = || async { Ok((self.compute_union(variable).await?, size_of::<Union>())) };
         self.unions.get_or_load(self.get_variable(variable).directory, measure).await
-    }
-
-    /// Sums the element counts of the variable's distinct regions, without loading a piece table.
-    pub(crate) async fn sum_regions(&self, variable: u32) -> Result<RegionSum> {
-        let (mut sum, mut fingerprints) = (RegionSum::default(), HashSet::default());
-        for entry in self.directories.find_entries(variable, |_| true).await?.iter() {
-            let region = &entry.region;
-            if fingerprints.insert(region.fingerprint) {
-                sum.element_count = sum.element_count.saturating_add(region.element_count);
-            }
-            if !region.is_box {
-                sum.scattered_count = sum.scattered_count.saturating_add(region.element_count);
-            }
-        }
-        Ok(sum)
     }
 
     async fn compute_union(&self, variable: u32) -> Result<Union> {

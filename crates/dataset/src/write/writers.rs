@@ -7,7 +7,6 @@ use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Strea
 use epochstore_protocol::Backoff;
 use futures::future::try_join_all;
 
-use crate::coverage::CoverageRule;
 use crate::format::{INDEX_DKEY_PREFIX, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object};
 use crate::record::{encode_record, put_parts, read_records};
 
@@ -100,17 +99,17 @@ fn build_state_key(stream: &Stream, state: &WriterState) -> (Bytes, Vec<u8>) {
     (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), [&stream.get_id().name.to_be_bytes()[..], suffix].concat())
 }
 
-/// Fails if fewer than `writer_count` writers, the owner included, have flushed. Returns the rule that detects what
-/// `states` do not prove.
-pub(crate) fn verify_writers(states: &[WriterState], writer_count: u32, step: i64) -> Result<CoverageRule> {
-    let (mut flushed_count, mut shared_count, mut rule) = (1, 0, CoverageRule::default());
+/// Fails if fewer than `writer_count` writers, the owner included, have flushed. Returns the cause and its remedy if
+/// `states` do not prove that every writer has finished.
+pub(crate) fn verify_writers(states: &[WriterState], writer_count: u32, step: i64) -> Result<Option<String>> {
+    let (mut flushed_count, mut shared_count, mut unclosed_count) = (1, 0, 0);
     for state in states {
         match state {
             // `sort_flush_records` reports these, which are the more specific cause.
-            WriterState::Open | WriterState::Failed(_) => return Ok(rule),
+            WriterState::Open | WriterState::Failed(_) => return Ok(None),
             WriterState::Flushed(record) => flushed_count += u32::from(record.counts_writer),
             WriterState::Idle => flushed_count += 1,
-            WriterState::Unclosed => rule.unclosed_count += 1,
+            WriterState::Unclosed => unclosed_count += 1,
             WriterState::SharedProcess => shared_count += 1,
             WriterState::InBlock | WriterState::Accepting | WriterState::Freed(_) => {}
         }
@@ -120,7 +119,15 @@ pub(crate) fn verify_writers(states: &[WriterState], writer_count: u32, step: i6
             "step {step} cannot commit: writer_count={writer_count}, but only {flushed_count} writers have flushed"
         )));
     }
-    Ok(CoverageRule { lacks_processes: flushed_count.saturating_sub(shared_count) < writer_count, ..rule })
+    if flushed_count.saturating_sub(shared_count) < writer_count {
+        return Ok(Some(format!(
+            "fewer processes than writer_count={writer_count} have flushed: a worker has not started, or writer_count \
+             must count processes instead of copies"
+        )));
+    }
+    Ok((unclosed_count > 0).then(|| {
+        format!("{unclosed_count} ranks have died after a flush, or must close their handles before the commit")
+    }))
 }
 
 impl WriterTable {

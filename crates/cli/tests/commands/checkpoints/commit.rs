@@ -192,6 +192,7 @@ async fn put_after_the_commit_is_refused_also_while_an_older_attempt_is_open() {
     let rank = attach_rank(&cluster, &checkpoint).await;
     let row = define_row(&rank, "row", false).await.make_synchronous();
     put_element(&row, 0, 1).await.unwrap();
+    rank.close().await.unwrap();
     checkpoint.commit().await.unwrap();
     run.begin_checkpoint(3, Latest).await.unwrap().commit().await.unwrap();
     assert!(matches!(put_element(&row, 1, 2).await, Err(Error::Fenced { .. })));

@@ -203,12 +203,14 @@ async fn attempt_that_begins_during_a_commit_defines_the_first_incremental_varia
         let first = run.begin_checkpoint(1, Latest).await.unwrap();
         // The commit runs until this rank leaves its block.
         let slow_rank = attach_rank(&cluster, &first).await;
+        slow_rank.mark_flushes_final();
         slow_rank.enter_block();
         put_element(&define_row(&slow_rank, earlier_name, false).await.make_synchronous(), 1, 1).await.unwrap();
         first.start_commit().await.unwrap();
 
         let second = run.begin_checkpoint(2, Latest).await.unwrap();
         let rank = attach_rank(&cluster, &second).await;
+        rank.mark_flushes_final();
         assert_eq!(list_steps(&run).await, [(1, false), (2, false)]);
         slow_rank.exit_block();
         let (row, flush_result) = futures::join!(define_row(&rank, "row", true), slow_rank.flush());

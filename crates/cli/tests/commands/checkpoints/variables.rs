@@ -83,7 +83,7 @@ async fn halos_scalars_strings_and_attributes_round_trip() {
     rank.set_attributes(&[attribute("s")]).await.unwrap();
     checkpoint.set_attributes(&[attribute("s")]).await.unwrap();
     assert!(matches!(checkpoint.set_attributes(&[attribute("h")]).await, Err(Error::AlreadyExists(_))));
-    rank.flush().await.unwrap();
+    rank.close().await.unwrap();
     checkpoint.commit().await.unwrap();
 
     let reader = run.open_checkpoint(Step(-7)).await.unwrap();
@@ -174,7 +174,7 @@ async fn fill_value_attribute_declares_the_fill_value_in_the_type_of_the_variabl
     define_row(&checkpoint, "declared", false).await;
     assert_error(set_fill("declared", 7).await, "differs from its fill_value=9");
     set_fill("declared", FILL.into()).await.unwrap();
-    rank.flush().await.unwrap();
+    rank.close().await.unwrap();
     checkpoint.commit().await.unwrap();
 
     let reader = run.open_checkpoint(Latest).await.unwrap();

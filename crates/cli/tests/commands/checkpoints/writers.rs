@@ -19,6 +19,7 @@ async fn commit_requires_the_writer_count_and_counts_each_handle_once() {
                 }
                 rank.flush().await.unwrap();
             }
+            rank.close().await.unwrap();
         }
         match writer_count {
             4 => assert_error(checkpoint.commit().await, "writer_count=4, but only 3 writers"),
@@ -36,6 +37,7 @@ async fn commit_waits_for_a_flushed_rank_to_leave_its_block() {
     let run = start_job(&cluster).await;
     let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
     let rank = attach_rank(&cluster, &checkpoint).await;
+    rank.mark_flushes_final();
     rank.enter_block();
     for index in 0..2 {
         put_element(&define_row(&rank, "row", false).await, index, 1).await.unwrap();
@@ -94,9 +96,15 @@ async fn rollback_does_not_reopen_a_committed_overlapping_attempt() {
 async fn variable_may_lose_elements_only_if_all_ranks_have_closed() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
-    for (length, is_closed, is_accepted) in
-        [(3, false, true), (3, false, true), (2, false, false), (0, false, false), (2, true, true), (0, true, true)]
-    {
+    for (length, is_closed, is_accepted) in [
+        (3, false, false),
+        (4, false, true),
+        (2, false, false),
+        (0, false, false),
+        (2, true, true),
+        (3, false, false),
+        (0, true, true),
+    ] {
         let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
         checkpoint.set_writer_count(NonZeroU32::new(2).unwrap()).unwrap();
         define_row(&checkpoint, "row", false).await;
@@ -119,11 +127,29 @@ async fn variable_may_lose_elements_only_if_all_ranks_have_closed() {
 }
 
 #[tokio::test]
+async fn unclosed_rank_cannot_omit_a_variable_or_continue_an_incremental_one() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    commit_element(&run, 1, 0, true).await;
+    for (name, expected_text) in [("other", "of step 1 is missing"), ("row", "may have elements of its base")] {
+        let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
+        let rank = attach_rank(&cluster, &checkpoint).await;
+        let variable = define_row(&rank, name, true).await;
+        for index in u64::from(name == "row")..4 {
+            put_element(&variable, index, 2).await.unwrap();
+        }
+        rank.flush().await.unwrap();
+        assert_error(checkpoint.commit().await, expected_text);
+    }
+}
+
+#[tokio::test]
 async fn checkpoint_lacks_the_attempt_that_begins_during_its_commit() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
     let first = run.begin_checkpoint(1, Latest).await.unwrap();
     let rank = attach_rank(&cluster, &first).await;
+    rank.mark_flushes_final();
     rank.enter_block();
     put_element(&define_row(&rank, "row", false).await.make_synchronous(), 0, 1).await.unwrap();
     first.start_commit().await.unwrap();

@@ -77,6 +77,8 @@ impl Job {
         for (process, pool) in self.processes.iter().zip(&self.pools).skip(1) {
             writers.push(process.call_function(|| CheckpointWriter::attach(pool, writers[0].export_handle()))?);
         }
+        // The ledger takes each flush for the end of a rank's part, as Python's workers do.
+        writers.iter().for_each(CheckpointWriter::mark_flushes_final);
         let attempts = &mut world.ledger.borrow_mut().attempts;
         foreign_steps.into_iter().for_each(|step| attempts[step].is_fenced = true);
         let inherited = base.and_then(|base| attempts[base.step as usize].contents.get(INCREMENTAL_VARIABLE).cloned());
