@@ -8,7 +8,7 @@ from tolerance_support import run_fault_sequence
 
 
 def check_behaviour(pool: LocalPool) -> str:
-    return run_fault_sequence(pool, seed=2)
+    return run_fault_sequence(pool, seed=13)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result,
-    ServerEntry, ServerId, ServerState,
+    ServerEntry, ServerId, ServerState, ServerStatus,
 };
 use epochstore_transport::{Connector, Payload};
 use futures::{StreamExt, stream};
@@ -42,7 +42,16 @@ impl Leader {
             if self.omit_unused_servers(&map, &servers).is_empty() {
                 break;
             }
-            let groups = fetch_group_statuses(&connector, &map, |_| true, STATUS_TIMEOUT).await;
+            let start_time = Instant::now();
+            let reports = fetch_server_statuses(&connector, &map, |_| true, STATUS_TIMEOUT).await;
+            let mut unconfirmed_servers = list_unconfirmed_servers(&map, &reports, start_time.elapsed());
+            unconfirmed_servers.retain(|server| !servers.contains(server));
+            let mut groups = list_served_groups(&map, reports);
+            // Like `Down` servers they may return, so they matter only if a reachable holder is removed too.
+            let is_removed = |holder: &ServerId| servers.contains(holder) && is_reachable(&map, *holder);
+            for group in groups.iter_mut().filter(|group| group.holders.iter().any(is_removed)) {
+                group.unverified_holder_count += group.holders.intersection(&unconfirmed_servers).count() as u32;
+            }
             let is_complete =
                 groups.len() == usize::from(map.parameters.group_count) && self.get_map()?.version == map.version;
             let verdict = groups.iter().try_for_each(|group| check_group(&map, &servers, group));
@@ -56,14 +65,16 @@ impl Leader {
                 let (latest_map, unused_servers) =
                     (self.get_map()?, self.machine.read_state(PoolState::list_unused_servers));
                 let servers = self.omit_unused_servers(&latest_map, &servers);
-                check_unreported_groups(&latest_map, &servers, &unused_servers).map_err(|error| {
-                    // A drain may have ended, which `unused` then logs although some leaders are slow.
-                    let is_draining = |&server: &ServerId| {
-                        map.get_server(server).is_some_and(|entry| entry.state == ServerState::Draining)
-                    };
-                    let group = find_unreported_group(&map, &groups).filter(|_| servers.iter().all(is_draining));
-                    group.map_or(error, |group| create_retried_refusal(group, "it has not reported its holders"))
-                })?;
+                check_unreported_groups(&latest_map, &servers, &unused_servers, &unconfirmed_servers).map_err(
+                    |error| {
+                        // A drain may have ended, which `unused` then logs although some leaders are slow.
+                        let is_draining = |&server: &ServerId| {
+                            map.get_server(server).is_some_and(|entry| entry.state == ServerState::Draining)
+                        };
+                        let group = find_unreported_group(&map, &groups).filter(|_| servers.iter().all(is_draining));
+                        group.map_or(error, |group| create_retried_refusal(group, "it has not reported its holders"))
+                    },
+                )?;
                 // Otherwise the exclusion of a `Down` server is what lets the pool replace a further failed one.
                 if self.machine.read_state(PoolState::is_automatic_exclusion_allowed) {
                     check_down_servers(&map, &servers, &groups)?;
@@ -93,17 +104,40 @@ pub(super) async fn fetch_group_statuses(
     is_asked: impl Fn(ServerId) -> bool,
     timeout: Duration,
 ) -> Vec<GroupStatus> {
+    let is_asked = |server| is_asked(server) && map.get_server(server).is_some_and(|entry| entry.state.is_up());
+    list_served_groups(map, fetch_server_statuses(connector, map, is_asked, timeout).await)
+}
+
+/// Returns the answers of the reachable servers that satisfy `is_asked`.
+async fn fetch_server_statuses(
+    connector: &Connector,
+    map: &PoolMap,
+    is_asked: impl Fn(ServerId) -> bool,
+    timeout: Duration,
+) -> Vec<ServerStatus> {
     let deadline = Instant::now() + timeout;
-    let fetch_groups = async |entry: &ServerEntry| {
+    let fetch_status = async |entry: &ServerEntry| {
         let reply = connector.send_request(&entry.address, &Request::GetStatus, Payload::new());
         match timeout_at(deadline, reply).await.map(|reply| reply.map(|reply| reply.response)) {
-            Ok(Ok(Response::Status(status))) if status.map_version == map.version => status.groups,
+            Ok(Ok(Response::Status(status))) => vec![*status],
             _ => Vec::new(),
         }
     };
-    let servers = map.iter_servers().filter(|&(server, entry)| entry.state.is_up() && is_asked(server));
-    let requests: Vec<_> = servers.map(|(_, entry)| fetch_groups(entry)).collect();
+    let servers = map.iter_servers().filter(|&(server, entry)| entry.is_reachable() && is_asked(server));
+    let requests: Vec<_> = servers.map(|(_, entry)| fetch_status(entry)).collect();
     stream::iter(requests).buffer_unordered(REQUEST_COUNT_MAX).concat().await
+}
+
+fn list_served_groups(map: &PoolMap, reports: Vec<ServerStatus>) -> Vec<GroupStatus> {
+    reports.into_iter().filter(|report| report.map_version == map.version).flat_map(|report| report.groups).collect()
+}
+
+/// Returns the servers whose losses the groups' leaders cannot know yet: they are reachable in `map`, but have not
+/// answered, or have not reported a failed device.
+fn list_unconfirmed_servers(map: &PoolMap, reports: &[ServerStatus], query_duration: Duration) -> BTreeSet<ServerId> {
+    let reachable = map.iter_servers().filter(|(_, entry)| entry.is_reachable()).map(|(server, _)| server);
+    let confirmed = reports.iter().filter(|report| report.inventory_report_age.is_none_or(|age| age > query_duration));
+    &BTreeSet::from_iter(reachable) - &confirmed.map(|report| report.instance.server).collect()
 }
 
 fn is_reachable(map: &PoolMap, server: ServerId) -> bool {
@@ -171,10 +205,16 @@ fn find_unreported_group(map: &PoolMap, groups: &[GroupStatus]) -> Option<GroupI
 }
 
 /// Assumes that a group that did not report has data on every server that has ever started, except `unused_servers`.
-fn check_unreported_groups(map: &PoolMap, servers: &[ServerId], unused_servers: &BTreeSet<ServerId>) -> Result<()> {
+fn check_unreported_groups(
+    map: &PoolMap,
+    servers: &[ServerId],
+    unused_servers: &BTreeSet<ServerId>,
+    unconfirmed_servers: &BTreeSet<ServerId>,
+) -> Result<()> {
     let is_any_reachable = servers.iter().any(|&server| is_reachable(map, server));
     let lost = map.iter_servers().filter(|(server, entry)| {
-        let is_absent = entry.state == ServerState::Excluded || is_any_reachable && entry.state == ServerState::Down;
+        let has_failed = entry.state == ServerState::Down || unconfirmed_servers.contains(server);
+        let is_absent = entry.state == ServerState::Excluded || is_any_reachable && has_failed;
         entry.has_started() && !unused_servers.contains(server) && (is_absent || servers.contains(server))
     });
     let lost: Vec<_> = lost.map(|(server, _)| server.0).collect();
@@ -252,12 +292,14 @@ mod tests {
 
     #[test]
     fn earlier_exclusions_count_while_a_group_does_not_report() {
-        let results = [1, 2, 3]
-            .map(|server| check_unreported_groups(&build_map(), &[ServerId(server)], &BTreeSet::new()).is_ok());
-        assert_eq!(results, [true, false, false]);
-        let unused_servers = BTreeSet::from([ServerId(0)]);
-        let results =
-            [2, 3].map(|server| check_unreported_groups(&build_map(), &[ServerId(server)], &unused_servers).is_ok());
-        assert_eq!(results, [true, false]);
+        let check_exclusions = |unused: &[u32], unconfirmed: &[u32]| {
+            let [unused, unconfirmed] = [unused, unconfirmed].map(|ids| ids.iter().copied().map(ServerId).collect());
+            [1, 2, 3]
+                .map(|server| check_unreported_groups(&build_map(), &[ServerId(server)], &unused, &unconfirmed).is_ok())
+        };
+        assert_eq!(check_exclusions(&[], &[]), [true, false, false]);
+        assert_eq!(check_exclusions(&[0], &[]), [true, true, false]);
+        assert_eq!(check_exclusions(&[0, 1], &[]), [true, true, true]);
+        assert_eq!(check_exclusions(&[0, 1], &[4]), [true, true, false]);
     }
 }
