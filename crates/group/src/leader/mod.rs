@@ -150,6 +150,7 @@ impl Leader {
         leader.resume_decisions(context);
         leader.resume_intents(context);
         leader.resume_expiry(context);
+        leader.raise_limit_to_last_epoch(context);
         leader.schedule_full_retention_check(context.now.monotonic);
         context.catalog.quotas.keys().for_each(|&container| leader.schedule_usage_check(container, context));
         leader

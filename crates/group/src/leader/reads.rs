@@ -46,12 +46,12 @@ impl Leader {
         let last_epoch = self.replica.state.last_epoch;
         let (ReadEpoch::Latest { minimum: epoch } | ReadEpoch::Issued(epoch) | ReadEpoch::Unverified(epoch)) =
             read_epoch;
-        self.check_issued_epoch(epoch, context)?;
         let unverified_limit =
             Epoch::from_unix_time(context.get_pool_time() + UNVERIFIED_EPOCH_LEAD_MAX).max(last_epoch);
         if matches!(read_epoch, ReadEpoch::Unverified(_)) && epoch > unverified_limit {
             return Err(Error::EpochInFuture { epoch, last_epoch });
         }
+        self.check_issued_epoch(epoch, context)?;
         let read = Box::new(Read { token, epoch, container, query });
         match (matches!(read_epoch, ReadEpoch::Latest { .. }), self.is_closed(epoch, context)) {
             (true, true) => self.log.request_confirmation(Waiter::LatestRead(read), context.now.monotonic),

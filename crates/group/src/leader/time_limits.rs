@@ -16,6 +16,11 @@ use crate::context::Context;
 /// Upper bound of the difference between two servers' values of the pool time, plus the ticks of the commits that are
 /// admitted but not yet applied.
 const LIMIT_MARGIN: Duration = Duration::from_secs(3600);
+/// An epoch up to this far beyond the limit is delayed instead of refused. After a suspension of the whole pool, a
+/// server's pool time lags by the suspension's length until its next round of clock samples.
+const POOL_TIME_LAG_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A new leader waits for the pool time if its last epoch exceeds the limit by up to this much.
+const LIMIT_WAIT_MAX: Duration = Duration::from_secs(1);
 
 impl Leader {
     /// Refuses an epoch that no server can have issued. One that another group has issued at its own limit is delayed.
@@ -23,7 +28,7 @@ impl Leader {
         let (last_epoch, limit) = (self.replica.state.last_epoch, compute_epoch_limit(context.get_pool_time()));
         if epoch <= limit.max(last_epoch) {
             Ok(())
-        } else if epoch <= compute_epoch_limit(context.get_pool_time() + LIMIT_MARGIN) {
+        } else if epoch <= compute_epoch_limit(context.get_pool_time() + POOL_TIME_LAG_MAX) {
             Err(self.build_limit_error(epoch, limit))
         } else {
             Err(Error::EpochInFuture { epoch, last_epoch })
@@ -41,6 +46,17 @@ impl Leader {
     fn build_limit_error(&self, epoch: Epoch, limit: Epoch) -> Error {
         let reason = format!("epoch={epoch} is above its current epoch limit of {limit}");
         Error::GroupNotReady { group: self.group, reason }
+    }
+
+    /// Raises the pool time until the limit admits the adopted state, which a start with slightly earlier clocks exceeds.
+    /// Only a new leader calls it, so no sequence of requests can repeat it.
+    pub(super) fn raise_limit_to_last_epoch(&self, context: &mut Context) {
+        let now = context.get_pool_time();
+        let excess =
+            self.replica.state.last_epoch.to_unix_time().saturating_sub(compute_epoch_limit(now).to_unix_time());
+        if excess > LIMIT_WAIT_MAX {
+            context.raise_pool_time(now + excess);
+        }
     }
 
     /// Raises the pool time to stored state that is beyond the limits: state written before all clocks were set back,

@@ -108,12 +108,12 @@ fn a_final_refusal_stays_after_its_cause_is_gone() {
 #[test]
 fn a_closed_epoch_stays_closed_under_a_successor_with_a_slower_clock() {
     let mut cluster = Cluster::start(1);
-    let future = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(3600));
+    let future = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(59));
     assert!(matches!(cluster.read(FIRST, ReadEpoch::Unverified(future)), Err(Error::EpochInFuture { .. })));
     assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(future)), Ok(None));
     cluster.kill_server(cluster.get_leader(FIRST));
     let (epoch, _) = cluster.write(&[FIRST], 1);
-    assert!(epoch > future);
+    assert!(epoch > future && future.to_unix_time() > cluster.get_pool_time());
     assert_eq!(cluster.call_group(FIRST, GroupRequest::Close(future)).map(get_epoch), Ok(epoch));
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{CommitPart, Error, GroupRequest, compute_epoch_limit};
+use epochstore_protocol::{CommitPart, Epoch, Error, GroupRequest, compute_epoch_limit};
 use epochstore_simulator::Cluster;
 
 use crate::requests::*;
@@ -54,5 +54,27 @@ fn the_pool_time_continues_from_stored_state_after_all_clocks_are_set_back() {
         cluster.run_until_idle();
         assert_eq!(cluster.freed_stripes.len(), 1);
         assert_eq!(cluster.classify_copy(SECOND, &abandoned), (1, 0));
+    }
+}
+
+#[test]
+fn no_request_closes_an_epoch_over_a_minute_ahead() {
+    let mut cluster = Cluster::start(1);
+    for lead_seconds in [70, 7200, 300 * 24 * 3600] {
+        let epoch = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(lead_seconds));
+        let result = cluster.call_group(FIRST, GroupRequest::Close(epoch));
+        assert!(matches!(result, Err(Error::GroupNotReady { .. } | Error::EpochInFuture { .. })), "{result:?}");
+        assert!(cluster.write(&[FIRST], 1).0.to_unix_time() <= cluster.get_unix_time());
+    }
+}
+
+#[test]
+fn a_start_with_slightly_earlier_clocks_delays_no_commit() {
+    for offset_seconds in [-30, -100, -1800, -3650, -7200] {
+        let mut cluster = Cluster::start(1);
+        let (first_epoch, _) = cluster.write(&[FIRST], 1);
+        restart_with_clock_offset(&mut cluster, offset_seconds);
+        cluster.call_group(SECOND, GroupRequest::Close(first_epoch)).unwrap();
+        assert!(cluster.write(&[FIRST, SECOND], 2).0 > first_epoch);
     }
 }
