@@ -8,6 +8,8 @@ use crate::state::GroupState;
 
 /// The reserve above the limit is this fraction of it.
 const RESERVE_DIVISOR: u64 = 4;
+/// The last part of the limit, in which the memory is scarce, is this fraction of it.
+const SCARCE_DIVISOR: u64 = 4;
 /// Inline stripes may take the lowest of these shares of the memory limit and of a target's available space, and this size.
 const INLINE_MEMORY_DIVISOR: u64 = 16;
 const INLINE_SPACE_DIVISOR: u64 = 128;
@@ -96,9 +98,16 @@ impl MemoryBudget {
         self.limit_bytes.saturating_add(self.limit_bytes / RESERVE_DIVISOR).saturating_sub(self.get_used_bytes())
     }
 
+    /// Returns what is left of the scarce part of the limit.
+    pub(crate) fn get_scarce_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.get_used_bytes()).min(self.limit_bytes / SCARCE_DIVISOR)
+    }
+
     pub(crate) fn get_level(&self) -> UsageLevel {
-        if self.get_used_bytes() < self.limit_bytes {
+        if self.get_used_bytes() < self.limit_bytes - self.limit_bytes / SCARCE_DIVISOR {
             UsageLevel::Available
+        } else if self.get_used_bytes() < self.limit_bytes {
+            UsageLevel::Scarce
         } else if self.get_unused_bytes() > 0 {
             UsageLevel::Exhausted
         } else {

@@ -181,6 +181,11 @@ impl GroupIndex {
         self.memory_bytes
     }
 
+    /// Returns the part of [`Self::get_memory_bytes`] that the applied writes of `container` take.
+    pub fn get_container_memory_bytes(&self, container: ContainerId) -> usize {
+        self.containers.get(&container).map_or(0, |state| state.estimate_memory_bytes())
+    }
+
     /// Returns the part of [`Self::get_memory_bytes`] that the payloads of inline stripes take.
     pub fn get_inline_bytes(&self) -> usize {
         self.inline_bytes

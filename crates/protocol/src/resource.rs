@@ -33,6 +33,8 @@ pub enum UsageLevel {
     /// Below the limit.
     #[default]
     Available,
+    /// Below the limit, but the rest is kept for containers that use little of it.
+    Scarce,
     /// At the limit. A reserve remains for deletions and their records.
     Exhausted,
     /// The reserve is used too.
@@ -54,9 +56,9 @@ impl UsageLevels {
         std::mem::replace(&mut self.0[resource as usize], level) != level
     }
 
-    /// Returns the highest level and its resource, unless all resources are available.
+    /// Returns the highest level and its resource, if that is exhausted.
     pub fn find_exhausted(self) -> Option<(UsageLevel, Resource)> {
-        self.0.into_iter().zip(Resource::ALL).max().filter(|(level, _)| *level > UsageLevel::Available)
+        self.0.into_iter().zip(Resource::ALL).max().filter(|(level, _)| *level >= UsageLevel::Exhausted)
     }
 
     /// Returns the higher level of each resource.

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use epochstore_index::{GroupIndex, IndexUpdate};
-use epochstore_protocol::{CommitId, ContainerId, Error, Mutation, Resource, Result, UsageLevel, ValueData};
+use epochstore_protocol::{
+    CommitId, ContainerId, Error, INDEX_REPLICA_COUNT, Mutation, Resource, Result, UsageLevel, ValueData,
+};
 
 use super::Leader;
 use super::quota::sum_stored_bytes;
@@ -64,6 +66,7 @@ impl Leader {
             return Ok(());
         }
         self.check_usage_levels(update, context)?;
+        self.check_memory_share(update, context)?;
         self.check_memory_growth(update, context)?;
         // Deletions and values without a stripe add no bytes, so no quota refuses them.
         let inline_bytes: usize = update.iter_inline_stripes().map(|stripe| stripe.payload.len()).sum();
@@ -82,6 +85,38 @@ impl Leader {
     /// Returns the memory that the entries in flight will take once they are applied.
     pub fn estimate_pending_bytes(&self) -> u64 {
         (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR).max(self.log.get_update_memory_bytes()) as u64
+    }
+
+    /// While a replica's index memory is scarce, lets a container with a quota have at most as much as it leaves to others.
+    ///
+    /// A server's replicas have different leaders, so each group admits an equal part of that.
+    fn check_memory_share(&mut self, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+        let (container, index, catalog) = (update.get_container(), &self.replica.state.index, &context.catalog);
+        if !catalog.quotas.contains_key(&container) || catalog.containers.len() == 1 {
+            return Ok(());
+        }
+        let replica_count =
+            (INDEX_REPLICA_COUNT * context.get_group_count()).div_ceil(context.get_server_count().max(1));
+        let share_bytes = context.options.memory.get_scarce_bytes() / replica_count.max(1) as u64;
+        let used_bytes = index.get_container_memory_bytes(container) as u64;
+        let backup_levels = self.log.iter_usage_levels().map(|(_, levels)| levels.get_level(Resource::IndexMemory));
+        let level = backup_levels.fold(context.options.memory.get_level(), Ord::max);
+        if level == UsageLevel::Available || used_bytes <= share_bytes {
+            self.share_allowances.0.remove(&(container, Growth::NewRecord));
+            return Ok(());
+        }
+        let growth = classify_update(update, index);
+        if growth < Growth::NewRecord
+            || growth == Growth::NewRecord && self.share_allowances.try_consume(container, growth)
+        {
+            return Ok(());
+        }
+        self.log.refresh_usage_levels(context);
+        let name = context.catalog.containers.get(&container).map_or("", |record| &record.name);
+        Err(Error::NoSpace(format!(
+            "container {name:?} uses {used_bytes} bytes of index memory in group {}, and with a quota it may use {share_bytes} while that is scarce",
+            self.group
+        )))
     }
 
     fn check_memory_growth(&self, update: &IndexUpdate, context: &Context) -> Result<()> {

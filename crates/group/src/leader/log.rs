@@ -235,7 +235,7 @@ impl ReplicatedLog {
     pub fn refresh_usage_levels(&mut self, context: &mut Context) {
         if context.now.monotonic >= self.next_usage_probe_time {
             self.next_usage_probe_time = context.now.monotonic + PROBE_INTERVAL;
-            for (server, _) in self.iter_usage_levels().filter(|(_, levels)| levels.find_exhausted().is_some()) {
+            for (server, _) in self.iter_usage_levels().filter(|(_, levels)| *levels != UsageLevels::default()) {
                 self.send_probe(server, context);
             }
         }

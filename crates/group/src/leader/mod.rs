@@ -62,6 +62,8 @@ pub(crate) struct Leader {
     /// Count of `Members` entries that are not applied yet. They can end with the members that are applied now.
     pending_member_change_count: usize,
     allowances: Allowances,
+    /// The allowances of containers that have used their share of the index memory.
+    share_allowances: Allowances,
     quota_accounts: QuotaAccounts,
     coordinator: Coordinator,
     participant: Participant,
@@ -137,6 +139,7 @@ impl Leader {
             replica,
             pending_member_change_count: 0,
             allowances: Allowances::default(),
+            share_allowances: Allowances::default(),
             quota_accounts: QuotaAccounts::new(),
             coordinator: Coordinator::default(),
             participant: Participant::default(),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_group::{Event, MemoryBudget};
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, CommitPart, Epoch, Error, Extent, GroupRequest, Mutation, Resource, Result, ServerId, Span,
-    StripeShape, UsageLevel, Value, ValueData, ValueKey,
+    ChunkBox, ChunkRegion, CommitPart, Epoch, Error, Extent, GroupRequest, Mutation, PoolRequest, Resource, Result,
+    ServerId, Span, StripeShape, UsageLevel, Value, ValueData, ValueKey,
 };
 use epochstore_simulator::{CONTAINER, Cluster};
 
@@ -145,4 +145,24 @@ fn deletions_of_absent_keys_leave_nothing_and_are_bounded() {
     punch_keys(1000, |akey| Mutation::PunchValue(ValueKey { akey, ..KEY })).unwrap();
     assert_memory_refusal(punch_keys(10_000, |dkey| Mutation::PunchDkey { object: KEY.object, dkey }));
     assert_eq!(cluster.get_view(FIRST).unwrap().index.get_memory_bytes(), memory_bytes);
+}
+
+#[test]
+fn a_container_with_a_quota_leaves_index_memory_to_the_others() {
+    for value_bytes in [8, 2000] {
+        let mut cluster = start_with_memory_limit(5);
+        let creation = PoolRequest::CreateContainer { token: 7, name: "other".into(), options: Default::default() };
+        cluster.call_pool(&creation).unwrap();
+        cluster.call_pool(&PoolRequest::SetQuota { container: CONTAINER, limit_bytes: Some(u64::MAX) }).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        let mut results = (0..).map(|number| commit_mutation(&mut cluster, &build_put(number, value_bytes)));
+        assert_memory_refusal(results.find(Result::is_err).unwrap());
+        let memory_bytes = cluster.get_view(FIRST).unwrap().index.get_memory_bytes() as u64;
+        assert!((MEMORY_LIMIT_BYTES * 2 / 3..MEMORY_LIMIT_BYTES * 4 / 5).contains(&memory_bytes), "{memory_bytes}");
+
+        commit_mutation(&mut cluster, &build_put(0, 8)).unwrap();
+        commit_mutation(&mut cluster, &Mutation::PunchObject(KEY.object)).unwrap();
+        cluster.run_until_idle();
+        commit_mutation(&mut cluster, &build_put(0, 2000)).unwrap();
+    }
 }

@@ -65,7 +65,7 @@ pub(super) fn report_log_level(world: &World, server: ServerId) {
 /// Returns a count of fragments whose index entries, of 16 bytes each, give the server its level of index memory.
 pub(super) fn count_injected_fragments(world: &World, server: ServerId) -> u64 {
     match world.get_store(server).get_level(Resource::IndexMemory) {
-        UsageLevel::Available => 0,
+        UsageLevel::Available | UsageLevel::Scarce => 0,
         UsageLevel::Exhausted => INDEX_MEMORY_BYTES / 44 * 3,
         UsageLevel::ReserveExhausted => INDEX_MEMORY_BYTES / 24 * 3,
     }
