@@ -1,6 +1,7 @@
 //! Dispatches authenticated and authorized requests.
 
 mod pool_gateway;
+mod update_queues;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -144,6 +144,11 @@ impl Session {
                 Some(address) => retrier.run_attempt(self.call_contact(address, &request)).await,
                 None => Ok(Err(Error::Unavailable(format!("map_version={map_version} has no reachable server")))),
             };
+            if is_update
+                && matches!(reply, Ok(Ok(_) | Err(Error::NoSpace(_) | Error::AlreadyExists(_) | Error::NotFound(_))))
+            {
+                *self.shared.watchdog.pool_verdict_time.lock() = self.get_active_time();
+            }
             let error = match reply {
                 Ok(Ok(Reply { response: Response::Pool(reply), .. })) => return Ok(reply),
                 Ok(Ok(reply)) => return Err(make_unexpected_reply_error("a pool service request", &reply.response)),
@@ -297,7 +302,9 @@ impl Session {
             let wait_duration = shared.watchdog.get_active_time().saturating_sub(send_time);
             // A map that marks the contact down ends this request.
             shared.watchdog.map_check.record_wait(wait_duration);
-            if wait_duration > timeout {
+            // The contact queues a burst of updates, so the verdicts on earlier ones are progress.
+            let verdict_age = self.get_active_time().saturating_sub(*shared.watchdog.pool_verdict_time.lock());
+            if wait_duration.min(verdict_age) > timeout {
                 return Err(TimedOut(format!("the pool service did not answer through {address} within {timeout:?}")));
             }
             // A map poll tells a slow pool service from a paused contact, and disconnects the latter.

@@ -40,6 +40,8 @@ pub(crate) struct Watchdog {
     active_milliseconds: AtomicU64,
     /// The active time of the last successful reply from a holder or leader.
     progress_milliseconds: AtomicU64,
+    /// The active time of the last verdict on a pool service update.
+    pub pool_verdict_time: parking_lot::Mutex<Duration>,
     activity_count: AtomicUsize,
     is_running: AtomicBool,
     lagging_servers: RwLock<LaggingServers>,

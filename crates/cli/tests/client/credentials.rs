@@ -85,6 +85,21 @@ async fn ids_epochs_and_names_do_not_cross_containers() {
     container.copy_snapshot(&unclosed, "analysis", Some(LIFETIME)).await.unwrap();
     let reply = reader.get_session().call_group(GroupId(2), GroupRequest::GetLastEpoch).await.unwrap();
     assert!(matches!(reply, GroupReply::Epoch(epoch) if epoch >= unclosed.epoch), "{reply:?}");
+    for serial in 0..3 {
+        let id = CheckpointId { serial, step: 1 };
+        array.write_bytes(0, "new").await.unwrap();
+        let candidate = storm.create_candidate(id).await.unwrap();
+        match serial {
+            0 => storm.copy_snapshot(&candidate, "copy", None).await,
+            1 => storm.record_checkpoint(&candidate, RunMarker::Checkpoint, id).await,
+            _ => storm.promote_candidate(&candidate, id).await,
+        }
+        .unwrap();
+        for group in (0..group_count).map(GroupId) {
+            let reply = reader.get_session().call_group(group, GroupRequest::GetLastEpoch).await.unwrap();
+            assert!(matches!(reply, GroupReply::Epoch(epoch) if epoch >= candidate.epoch), "{serial}: {reply:?}");
+        }
+    }
 
     let open_name = async |name| reader.open_container(name).await.map(drop).unwrap_err();
     assert_eq!(open_name("other").await, open_name("missing").await);

@@ -14,6 +14,8 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
+use super::update_queues::UpdateQueues;
+
 /// Shorter than a client's timeout, so that the client learns which group does not answer.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -23,11 +25,12 @@ pub(super) struct PoolGateway {
     credential: Credential,
     /// Started by the first request that needs the groups.
     session: OnceLock<Session>,
+    update_queues: UpdateQueues,
 }
 
 impl PoolGateway {
     pub(super) fn new(node: PoolNode, credential: Credential) -> Self {
-        Self { node, credential, session: OnceLock::new() }
+        Self { node, credential, session: OnceLock::new(), update_queues: UpdateQueues::default() }
     }
 
     pub(super) async fn execute_request(
@@ -37,16 +40,33 @@ impl PoolGateway {
         request: PoolRequest,
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
+        let queue = self.update_queues.select_queue(&request);
+        let execution = self.check_and_forward_request(claims, issuer, request, attempt);
+        match queue {
+            Some(queue) => queue.run_update(execution).await,
+            None => execution.await,
+        }
+    }
+
+    async fn check_and_forward_request(
+        &self,
+        claims: Claims,
+        issuer: Option<CredentialId>,
+        request: PoolRequest,
+        attempt: Option<UpdateAttempt>,
+    ) -> Result<PoolReply> {
         if let PoolRequest::RecordSnapshot { container, epoch, .. }
         | PoolRequest::RecordRunMarker { container, epoch, .. }
         | PoolRequest::CreateCandidate { container, minimum_epoch: epoch, .. }
+        | PoolRequest::PromoteCandidate { container, epoch, .. }
         | PoolRequest::HoldLease { container, epoch, .. } = request
         {
-            let is_lease = matches!(request, PoolRequest::HoldLease { .. });
-            if !self.is_epoch_verified(container, epoch, is_lease) {
+            let needs_closed_epoch =
+                !matches!(request, PoolRequest::HoldLease { .. } | PoolRequest::CreateCandidate { .. });
+            if !self.is_epoch_verified(container, epoch, needs_closed_epoch) {
                 self.verify_issued_epoch(epoch).await?;
                 // Failover in every group takes a log that ends below a snapshot for an old disk.
-                if !is_lease && matches!(claims.role, Role::ReadOnly(_)) {
+                if needs_closed_epoch {
                     let groups = self.list_groups().await?;
                     try_join_all(groups.map(|group| self.request_epoch(group, GroupRequest::Close(epoch)))).await?;
                 }
@@ -78,10 +98,11 @@ impl PoolGateway {
     }
 
     /// Returns whether a snapshot at `epoch` has already passed the checks that a new one needs.
-    fn is_epoch_verified(&self, container: ContainerId, epoch: Epoch, is_lease: bool) -> bool {
+    fn is_epoch_verified(&self, container: ContainerId, epoch: Epoch, needs_closed_epoch: bool) -> bool {
         let record = self.node.watch_catalog().borrow().containers.get(&container).cloned();
         let mut snapshots = record.iter().flat_map(|record| &record.snapshots);
-        snapshots.any(|snapshot| snapshot.epoch == epoch && (is_lease || snapshot.get_kind().has_closed_epoch()))
+        snapshots
+            .any(|snapshot| snapshot.epoch == epoch && (!needs_closed_epoch || snapshot.get_kind().has_closed_epoch()))
     }
 
     /// Refuses an epoch that neither the pool's time nor any group has reached. Clients write above every snapshot that
