@@ -194,7 +194,7 @@ fn measure_server(
                 fetches.extend(
                     is_read.then(|| create_request(FragmentRequest::Fetch { fragment, ranges: <_>::default() })),
                 );
-                let request = create_request(FragmentRequest::Store(CopyId { fragment, generation }));
+                let request = create_request(FragmentRequest::Store(CopyId { fragment, generation }, 0));
                 connector.send_request(&address, &request, payload).await.map(drop).context("cannot store a fragment")
             };
             load.send_fragments(send).await

@@ -148,7 +148,7 @@ impl Repair<'_> {
         let generation = session.get_generation().max(self.order.expiry_fence);
         let copy = CopyId { fragment: FragmentId { stripe: self.order.stripe.id, index: item.index }, generation };
         let reply =
-            session.call_holder(item.destination, self.scope, FragmentRequest::Store(copy), fragment.parts).await?;
+            session.call_holder(item.destination, self.scope, FragmentRequest::Store(copy, 0), fragment.parts).await?;
         match reply.response {
             Response::Receipt { holder, .. } => Ok(RepairReceipt { holder, generation }),
             response => Err(create_response_error(item.destination, &response)),

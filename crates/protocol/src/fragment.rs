@@ -177,8 +177,9 @@ pub fn sum_reply_bytes_max(requests: &[(GroupId, GatherRequest)]) -> usize {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FragmentRequest {
     /// Verifies the frame's payload, a self-describing stored fragment, and makes it durable. Answered by
-    /// `Response::Receipt`.
-    Store(CopyId),
+    /// `Response::Receipt`, or by `NoSpace` unless the container's quota has room for the second field: the bytes of all
+    /// fragments of the write, or 0 for no check.
+    Store(CopyId, u64),
     /// Answered by `Response::Done`, with the concatenated ranges as the frame's payload.
     Fetch {
         /// The fragment.

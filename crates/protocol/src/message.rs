@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Commit, ContainerId, CopyId, Epoch, FragmentId, FragmentRequest, Generation, GroupId, MapDelta, MapVersion,
-    PoolReply, PoolRequest, Query, QueryResult, ReadEpoch, RepairReply, Result, ServerInstance, ServerStatus, Span,
-    StripeScope,
+    Commit, CommitId, ContainerId, CopyId, Epoch, FragmentId, FragmentRequest, Generation, GroupId, MapDelta,
+    MapVersion, PoolReply, PoolRequest, Query, QueryResult, ReadEpoch, RepairReply, Result, ServerInstance,
+    ServerStatus, Span, StripeScope,
 };
 
 /// Upper bound of a serialized request or response.
@@ -52,6 +52,13 @@ pub enum GroupRequest {
     Expire(Generation),
     /// Answered at once by [`GroupReply::IsReclaiming`].
     CheckReclamation,
+    /// Makes the coordinator refuse a commit for good, unless that has a result. Answered like the commit, or by `Aborted`.
+    Abort {
+        /// The commit's container.
+        container: ContainerId,
+        /// The commit.
+        id: CommitId,
+    },
 }
 
 /// The answer to a [`GroupRequest`].

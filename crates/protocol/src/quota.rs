@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogVersion, ContainerId, GroupId, RetentionPressure};
+use crate::{Catalog, CatalogVersion, ContainerId, Error, GroupId, Result, RetentionPressure, StripeShape};
 
 /// A container's quota. Sizes count fragments, parity included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,18 @@ impl Quota {
         self.limit_bytes.saturating_sub(self.used_bytes)
     }
 
+    /// Fails with `NoSpace` unless `byte_count` more bytes fit into this quota of `container`.
+    pub fn check_write(self, catalog: &Catalog, container: ContainerId, byte_count: u64) -> Result<()> {
+        if byte_count <= self.get_remaining_bytes() {
+            return Ok(());
+        }
+        let name = catalog.containers.get(&container).map_or("", |record| &record.name);
+        Err(Error::NoSpace(format!(
+            "container {name:?} uses about {} bytes of its quota of {}, and the write needs {byte_count} more",
+            self.used_bytes, self.limit_bytes
+        )))
+    }
+
     /// Returns how urgently the container's old versions should be dropped, by the same rule as for a disk.
     pub fn get_retention_pressure(self) -> RetentionPressure {
         match u128::from(self.get_remaining_bytes()) * 100 / u128::from(self.limit_bytes.max(1)) {
@@ -29,6 +41,12 @@ impl Quota {
             _ => RetentionPressure::None,
         }
     }
+}
+
+/// Returns what stripes of these shapes count towards a quota.
+pub fn sum_stored_bytes(shapes: impl Iterator<Item = StripeShape>) -> u64 {
+    let valid_shapes = shapes.filter(|shape| shape.validate().is_ok());
+    valid_shapes.map(|shape| u64::from(shape.get_fragment_bytes()) * shape.get_width() as u64).sum()
 }
 
 /// What one group stores of a container that has a quota.

@@ -30,7 +30,7 @@ impl DataPlane {
     ) {
         let is_client = role != Role::Server;
         match request {
-            FragmentRequest::Store(copy) => {
+            FragmentRequest::Store(copy, _) => {
                 self.store_fragment(is_client, scope, copy, FragmentBytes::Received(payload), responder).await
             }
             FragmentRequest::Fetch { fragment, ranges } => {

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Error, FragmentRequest, GroupRequest, HistoryStamp, PoolRequest, Request, Response,
-    Result, Role, StripeScope, UpdateAttempt,
+    Catalog, Claims, Commit, CredentialId, Error, FragmentRequest, GroupRequest, HistoryStamp, PoolRequest, Request,
+    Response, Result, Role, StripeScope, UpdateAttempt,
 };
 use epochstore_transport::{Credential, Link, PayloadQueue, Responder, Service, UnreadPayload};
 use tokio::sync::{SetOnce, watch};
@@ -106,7 +106,12 @@ impl Service for ServerService {
     /// against the group's members (P4).
     async fn admit_request(&self, request: &Request) -> Result<()> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
-        if let Request::Fragment { request: FragmentRequest::Store(copy), .. } = request {
+        if let Request::Fragment { scope, request: FragmentRequest::Store(copy, write_bytes), .. } = request {
+            // The fragments of a commit that its quota refuses would take other containers' space until they expire.
+            let catalog = self.catalogs.borrow();
+            if let Some(quota) = catalog.quotas.get(&scope.container) {
+                quota.check_write(&catalog, scope.container, *write_bytes)?;
+            }
             self.get_data_plane()?.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
         }
         match *request {
@@ -123,9 +128,11 @@ impl Service for ServerService {
         if matches!(request, Request::Pool(_) | Request::PoolUpdate(..) | Request::PoolPeer(_)) {
             self.pool_request_count.fetch_add(1, Ordering::Relaxed);
         }
-        if let Request::Group { request: GroupRequest::Commit(commit), .. } = &mut request {
+        if let Request::Group { request, .. } = &mut request
+            && let GroupRequest::Commit(Commit { id, container, .. }) | GroupRequest::Abort { id, container } = request
+        {
             // A group's results, watermarks, intents and decisions are keyed by the id alone.
-            commit.id.client = self.credential.derive_client_id(commit.container, commit.id.client);
+            id.client = self.credential.derive_client_id(*container, id.client);
         }
         match request {
             Request::Fragment { scope, request, .. } => match self.get_data_plane() {
@@ -193,7 +200,7 @@ impl Service for ServerService {
         mut responder: Responder,
     ) {
         self.record_request(claims, &request, payload.get_length(), &mut responder);
-        let Request::Fragment { scope, request: FragmentRequest::Store(copy), .. } = request else {
+        let Request::Fragment { scope, request: FragmentRequest::Store(copy, _), .. } = request else {
             unreachable!("only a store has a payload queue");
         };
         let is_client = claims.role != Role::Server;
@@ -204,7 +211,7 @@ impl Service for ServerService {
     }
 
     fn get_payload_queue(&self, request: &Request) -> Option<&PayloadQueue> {
-        let Request::Fragment { request: FragmentRequest::Store(copy), .. } = request else { return None };
+        let Request::Fragment { request: FragmentRequest::Store(copy, _), .. } = request else { return None };
         Some(self.data_plane.get()?.get_payload_queue(copy.fragment))
     }
 

@@ -53,7 +53,7 @@ fn create_request(is_store: bool, source: &Bytes, start: usize, length: usize) -
     let fragment = FragmentId { stripe: StripeId { generation, client: 1, sequence: start as u32 }, index: 0 };
     let ranges = [Span { start: start as u32, length: length as u32 }].into_iter().collect();
     let (request, payload) = match is_store {
-        true => (FragmentRequest::Store(CopyId { fragment, generation }), Some(source.slice(start..start + length))),
+        true => (FragmentRequest::Store(CopyId { fragment, generation }, 0), Some(source.slice(start..start + length))),
         false => (FragmentRequest::Fetch { fragment, ranges }, None),
     };
     let scope = StripeScope { container: ContainerId(1), group: GroupId(0) };

@@ -85,10 +85,10 @@ fn classify_request(request: &Request) -> (&'static str, Right) {
 
 fn classify_fragment_request(scope: StripeScope, request: &FragmentRequest) -> (&'static str, Right) {
     match request {
-        FragmentRequest::Store(copy) if copy.generation == copy.fragment.stripe.generation => {
+        FragmentRequest::Store(copy, _) if copy.generation == copy.fragment.stripe.generation => {
             ("storing a fragment", Right::Write(scope.container))
         }
-        FragmentRequest::Store(_) => ("storing a rebuilt fragment", Right::Serve),
+        FragmentRequest::Store(_, _) => ("storing a rebuilt fragment", Right::Serve),
         FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_) | FragmentRequest::GatherBatch(_) => {
             ("fetching a fragment", Right::Read(scope.container))
         }
@@ -102,6 +102,7 @@ fn classify_fragment_request(scope: StripeScope, request: &FragmentRequest) -> (
 fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
     match request {
         GroupRequest::Commit(commit) => ("a commit", Right::Write(commit.container)),
+        GroupRequest::Abort { container, .. } => ("aborting a commit", Right::Write(*container)),
         GroupRequest::Read { container, .. } => ("a read", Right::Read(*container)),
         GroupRequest::GetLastEpoch => ("reading the last epoch", Right::Connect),
         GroupRequest::Close(_) => ("closing an epoch", Right::Connect),

@@ -101,7 +101,7 @@ async fn a_holder_refuses_a_copy_that_would_never_become_garbage() {
     let generation = Generation(u32::MAX);
     let fragment = FragmentId { stripe: StripeId { generation, client: 1, sequence: 0 }, index: 0 };
     let (scope, request) =
-        (StripeScope { container, group: GroupId(0) }, FragmentRequest::Store(CopyId { fragment, generation }));
+        (StripeScope { container, group: GroupId(0) }, FragmentRequest::Store(CopyId { fragment, generation }, 0));
     let error = test.pool.get_session().call_holder(ServerId(0), scope, request, Default::default()).await.err();
     assert!(matches!(&error, Some(Error::InvalidArgument(message)) if message.contains("generation=")), "{error:?}");
 }

@@ -88,7 +88,7 @@ async fn a_scrub_repairs_wrong_parity_under_a_valid_checksum() {
     let wrong_parity = encode_stripe(stripe.id, stripe.shape, &[other_payload]).remove(index.into());
     let copy = CopyId { fragment: FragmentId { stripe: stripe.id, index }, generation: stripe.id.generation };
     let (session, holder) = (test.pool.get_session(), stripe.holders[usize::from(index)]);
-    session.call_holder(holder, scope, FragmentRequest::Store(copy), wrong_parity.parts).await.unwrap();
+    session.call_holder(holder, scope, FragmentRequest::Store(copy, 0), wrong_parity.parts).await.unwrap();
     assert!(test.fetch_fragment(scope, &stripe, index).await.unwrap() != expected);
     test.pool.scrub().await.unwrap();
     assert_eq!(test.settle_and_audit().await.corrupt_fragment_count, 1);
@@ -127,7 +127,7 @@ async fn a_holder_refuses_a_fragment_that_was_damaged_in_transit() {
             (StripeShape { payload_bytes, data_count: 1 }, test.create_payload(payload_bytes as usize));
         let mut bytes = encode_stripe(stripe.id, shape, &[payload])[0].parts.concat();
         *bytes.last_mut().unwrap() ^= 1;
-        let (request, payload) = (FragmentRequest::Store(copy), [bytes.into()].into_iter().collect());
+        let (request, payload) = (FragmentRequest::Store(copy, 0), [bytes.into()].into_iter().collect());
         let reply = test.pool.get_session().call_holder(stripe.holders[0], scope, request, payload).await;
         assert!(matches!(reply, Err(Error::Corrupt(_))), "{reply:?}");
     }

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use epochstore_index::{GroupIndex, IndexUpdate};
 use epochstore_protocol::{
     CommitId, ContainerId, Error, INDEX_REPLICA_COUNT, Mutation, Resource, Result, UsageLevel, ValueData,
+    sum_stored_bytes,
 };
 
 use super::Leader;
-use super::quota::sum_stored_bytes;
 use crate::context::Context;
 
 /// Upper bound of the key and value bytes of a commit that counts as a small record.

@@ -28,6 +28,25 @@ impl Leader {
         Ok(())
     }
 
+    /// Gives a verdict on `id` without admitting its data. Any intents for it end when their participants ask.
+    pub(super) fn handle_abort(
+        &mut self,
+        token: u64,
+        container: ContainerId,
+        id: CommitId,
+        context: &mut Context,
+    ) -> Result<()> {
+        if let Some(result) = self.replica.state.get_outcome(id, &context.options) {
+            self.finish_commit(token, id, &[], result, context);
+            return Ok(());
+        }
+        self.check_commit_limits(id, id.generation, context)?;
+        self.replica.state.charge_commit(id, container, &context.options)?;
+        let waiter = Waiter::Commit { token, id, participants: Vec::new() };
+        self.append_entry(Entry::Abort { id, error: Error::Aborted }, waiter, context);
+        Ok(())
+    }
+
     /// Validates `part` for the current end of the log.
     pub(super) fn build_logged_part(
         &mut self,

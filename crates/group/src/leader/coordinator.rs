@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Mutation, Result, ServerInstance,
+    sum_stored_bytes,
 };
 
 use super::commits::iter_receipts;
-use super::quota::sum_stored_bytes;
 use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};

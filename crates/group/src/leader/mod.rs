@@ -183,6 +183,7 @@ impl Leader {
     pub fn handle_request(&mut self, token: u64, request: GroupRequest, context: &mut Context) {
         let admission = self.log.check_capacity().and_then(|()| match request {
             GroupRequest::Commit(commit) => self.handle_commit(token, commit, context),
+            GroupRequest::Abort { container, id } => self.handle_abort(token, container, id, context),
             GroupRequest::Read { container, epoch, query } => self.handle_read(token, container, epoch, query, context),
             GroupRequest::GetLastEpoch => self.handle_close(token, Epoch::ZERO, context),
             GroupRequest::Close(epoch) => self.handle_close(token, epoch, context),

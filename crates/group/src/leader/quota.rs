@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochstore_protocol::{CatalogVersion, CommitId, ContainerId, Error, Quota, Result, StripeShape, UsageReport};
+use epochstore_protocol::{CatalogVersion, CommitId, ContainerId, Error, Quota, Result, UsageReport, sum_stored_bytes};
 
 use super::{Leader, LogPosition};
 use crate::context::Context;
@@ -38,12 +38,6 @@ pub(super) struct QuotaAccount {
     has_waiting_commit: bool,
 }
 
-/// Returns what stripes of these shapes count towards a quota.
-pub(super) fn sum_stored_bytes(shapes: impl Iterator<Item = StripeShape>) -> u64 {
-    let valid_shapes = shapes.filter(|shape| shape.validate().is_ok());
-    valid_shapes.map(|shape| u64::from(shape.get_fragment_bytes()) * shape.get_width() as u64).sum()
-}
-
 impl Leader {
     /// Fails with `NoSpace` if `byte_count` more bytes would exceed the quota of `container`.
     pub(super) fn check_quota(&mut self, container: ContainerId, byte_count: u64, context: &Context) -> Result<()> {
@@ -51,14 +45,7 @@ impl Leader {
         let (stored_bytes, account) = self.get_account(container, quota);
         let reported_bytes = account.reported_bytes.unwrap_or(stored_bytes);
         let used_bytes = quota.used_bytes.saturating_add(stored_bytes).saturating_sub(reported_bytes).max(stored_bytes);
-        if used_bytes.saturating_add(byte_count) <= quota.limit_bytes {
-            return Ok(());
-        }
-        let name = context.catalog.containers.get(&container).map_or("", |record| &record.name);
-        Err(Error::NoSpace(format!(
-            "container {name:?} uses about {used_bytes} bytes of its quota of {}, and the write needs {byte_count} more",
-            quota.limit_bytes
-        )))
+        Quota { used_bytes, ..quota }.check_write(&context.catalog, container, byte_count)
     }
 
     /// Counts a commit of `byte_count` bytes against the group's share, or fails until the next report is answered.

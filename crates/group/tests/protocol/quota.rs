@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochstore_protocol::{Error, GroupId, GroupRequest, Mutation, PoolRequest};
 use epochstore_simulator::{CONTAINER, Cluster};
 
-use crate::requests::{ARRAY, FIRST, Requests, SECOND, invalidate_receipt};
+use crate::requests::{ARRAY, FIRST, Requests, SECOND, get_epoch, invalidate_receipt};
 
 const COMMIT_COUNT: u64 = 40;
 
@@ -94,4 +94,23 @@ fn a_retry_is_not_charged_for_its_own_intents() {
     cluster.run_for(Duration::from_secs(2));
     cluster.repair_receipts(&mut commit);
     cluster.commit(&commit).unwrap();
+}
+
+#[test]
+fn an_abort_gives_a_lasting_verdict_at_a_full_quota() {
+    for groups in [&[FIRST][..], &[FIRST, SECOND]] {
+        let (mut cluster, _) = start_with_quota(5);
+        let applied = cluster.build_commit(groups, 1);
+        let epoch = cluster.commit(&applied).unwrap();
+        fill_quota(&mut cluster, &[FIRST], 1);
+        let refused = cluster.build_commit(groups, 3);
+        let results = [applied.id, refused.id]
+            .map(|id| cluster.call_group(FIRST, GroupRequest::Abort { container: CONTAINER, id }).map(get_epoch));
+        assert_eq!(results, [Ok(epoch), Err(Error::Aborted)]);
+
+        cluster.call_pool(&PoolRequest::SetQuota { container: CONTAINER, limit_bytes: None }).unwrap();
+        cluster.kill_server(cluster.get_leader(FIRST));
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!([&applied, &refused].map(|commit| cluster.commit(commit)), results);
+    }
 }

@@ -118,7 +118,7 @@ impl Recorder {
 
 fn classify_request(request: &Request) -> Option<SeriesKey> {
     Some(match request {
-        Request::Fragment { scope, request: FragmentRequest::Store(_), .. } => ("store", Some(scope.container)),
+        Request::Fragment { scope, request: FragmentRequest::Store(_, _), .. } => ("store", Some(scope.container)),
         Request::Fragment { scope, .. } => ("fetch", Some(scope.container)),
         Request::Group { request: GroupRequest::Commit(commit), .. } => ("commit", Some(commit.container)),
         Request::Group { request: GroupRequest::Read { container, .. }, .. } => ("lookup", Some(*container)),

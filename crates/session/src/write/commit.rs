@@ -20,6 +20,7 @@ use super::{HandleValidator, Predecessor, WriteOperation};
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::{TimedOut, make_unexpected_reply_error};
+use crate::ids::CommitGuard;
 use crate::retry::{Retrier, is_ambiguous};
 
 /// Upper bound of how far a slow write dates its stripes ahead. Their garbage is collected later by as much.
@@ -90,7 +91,7 @@ impl AttemptHistory {
     }
 
     /// Waits for the next attempt. While the outcome is unknown, `NoSpace` is retried for the whole timeout, because
-    /// only an accepted attempt gives a verdict.
+    /// it is no verdict.
     async fn back_off(&self, retrier: &mut Retrier<'_>, map_version: MapVersion, error: Error) -> Result<()> {
         let is_undecided = matches!(error, Error::NoSpace(_)) && self.may_be_applied();
         let error = if is_undecided { Error::Unavailable(error.to_string()) } else { error };
@@ -144,12 +145,27 @@ impl Session {
         let mut retrier = Retrier::new(self, "a commit");
         let is_read_only = matches!(self.get_credential().claims.role, Role::ReadOnly(_));
         let mut history = AttemptHistory { ambiguous_error: None, is_idempotent: batch.is_idempotent, is_read_only };
-        let mut guard = None;
+        let mut guard: Option<CommitGuard<'_>> = None;
         let mut last_request = None;
+        // Whether `NoSpace` has refused the repetition of an attempt that may have been applied.
+        let mut needs_abort = false;
         let mut validated_epoch = Epoch::ZERO;
         let start_time = shared.watchdog.get_active_time();
         loop {
             let placement = self.get_placement();
+            if std::mem::take(&mut needs_abort)
+                && let Some(id) = guard.as_ref().map(|guard| guard.id)
+            {
+                let request = GroupRequest::Abort { container: batch.container, id };
+                match self.query_outcome(Request::Group { map_version: MapVersion(0), group, request }).await {
+                    Some(Err(Error::Aborted)) => {
+                        (guard, history.ambiguous_error) = (None, None);
+                        (plan, admission) = self.plan_again(batch, start_time, &history)?;
+                    }
+                    Some(outcome) => return outcome,
+                    None => {}
+                }
+            }
             if !plan.stripes.iter_mut().all(|stripe| stripe.apply_placement(&placement)) {
                 let store_start_time = shared.watchdog.get_active_time();
                 match self.store_stripes(&mut plan.stripes, std::mem::replace(&mut admission, Admission::Repair)).await
@@ -161,8 +177,10 @@ impl Session {
                     }
                     Err(StoreError::Failed(error)) => match last_request.clone().filter(|_| history.may_be_applied()) {
                         Some(request) => match self.query_outcome(request).await {
+                            Some(Err(Error::Aborted)) => return Err(error),
                             Some(outcome) => return outcome,
                             None if matches!(error, Error::NoSpace(_)) => {
+                                needs_abort = true;
                                 history.back_off(&mut retrier, placement.get_map().version, error).await?
                             }
                             None => return Err(history.explain_failure(error)),
@@ -213,6 +231,7 @@ impl Session {
                 continue;
             }
             let next_step = history.handle_error(current_guard.id.generation, &error);
+            needs_abort = matches!(error, Error::NoSpace(_)) && history.may_be_applied();
             match next_step {
                 NextStep::Fail(error) => return Err(error),
                 NextStep::Resend => {}
@@ -275,11 +294,11 @@ impl Session {
         Ok((plan, Admission::Queued(None)))
     }
 
-    /// Repeats a commit whose receipts cannot be renewed, because the leader answers a known id whatever its receipts.
+    /// Sends an `Abort`, or a commit whose receipts cannot be renewed: the leader answers a known id whatever its receipts.
     async fn query_outcome(&self, mut request: Request) -> Option<Result<Epoch>> {
         match self.call_leader(&self.get_placement(), &mut request).await {
             Ok(Ok(GroupReply::Epoch(epoch))) => Some(Ok(epoch)),
-            Ok(Err(error)) if is_final_refusal(&error) => Some(Err(error)),
+            Ok(Err(error)) if is_final_refusal(&error) || error == Error::Aborted => Some(Err(error)),
             _ => None,
         }
     }

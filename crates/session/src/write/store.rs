@@ -9,7 +9,7 @@ use bytes::Bytes;
 use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, PARITY_FRAGMENT_COUNT, Redundancy, Request,
-    Response, Result, StripeScope, StripeShape,
+    Response, Result, StripeScope, StripeShape, sum_stored_bytes,
 };
 use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
 use epochstore_transport::Reply;
@@ -113,9 +113,20 @@ impl Session {
         stripes: &mut [PendingStripe],
         mut admission: Admission<'a>,
     ) -> Result<(), StoreError> {
+        let write_bytes = match admission {
+            // The commit may be applied, and so count towards the quota already.
+            Admission::Repair => 0,
+            Admission::Queued(_) => {
+                let placement = self.get_placement();
+                let choose_shape = |stripe: &PendingStripe| {
+                    Some(stripe.choose_shape(self, placement.find_layout(stripe.scope.group)?))
+                };
+                sum_stored_bytes(stripes.iter().filter_map(choose_shape))
+            }
+        };
         if let [stripe] = stripes {
             let permits = self.admit_stripe(stripe, &mut admission).await?;
-            return self.store_fragments(stripe, permits).await;
+            return self.store_fragments(stripe, write_bytes, permits).await;
         }
         let mut stores = FuturesUnordered::new();
         for stripe in stripes {
@@ -133,7 +144,7 @@ impl Session {
                     }
                 }
             };
-            stores.push(self.store_fragments(stripe, permits));
+            stores.push(self.store_fragments(stripe, write_bytes, permits));
         }
         drop(admission);
         while let Some(result) = stores.next().await {
@@ -181,13 +192,19 @@ impl Session {
         })
     }
 
-    async fn store_fragments(&self, stripe: &mut PendingStripe, mut permits: Permits<'_>) -> Result<(), StoreError> {
+    async fn store_fragments(
+        &self,
+        stripe: &mut PendingStripe,
+        write_bytes: u64,
+        mut permits: Permits<'_>,
+    ) -> Result<(), StoreError> {
         // The queue admits one stripe per task wakeup. Yielding lets it admit the others that fit before any is sent,
         // so that each connection sends their fragments in one system call.
         tokio::task::yield_now().await;
         let mut retrier = Retrier::new(self, "storing a stripe");
         let mut fragments = Vec::new();
-        let mut calls = FragmentCalls { session: self, calls: Vec::new(), failure: None, has_new_receipt: false };
+        let mut calls =
+            FragmentCalls { session: self, write_bytes, calls: Vec::new(), failure: None, has_new_receipt: false };
         loop {
             let placement = self.get_placement();
             let map_version = placement.get_map().version;
@@ -252,6 +269,8 @@ impl Session {
 /// The outstanding store requests of one stripe.
 struct FragmentCalls<'a> {
     session: &'a Session,
+    /// See [`FragmentRequest::Store`].
+    write_bytes: u64,
     /// Each with its fragment index.
     calls: Vec<(u8, Call)>,
     failure: Option<Error>,
@@ -271,7 +290,8 @@ impl FragmentCalls<'_> {
         self.calls.reserve_exact(fragments.len() - self.calls.len());
         for index in receipts.iter_missing_indexes().filter(|index| outstanding & 1 << index == 0) {
             let fragment = FragmentId { stripe: receipts.id, index };
-            let request = FragmentRequest::Store(CopyId { fragment, generation: receipts.id.generation });
+            let request =
+                FragmentRequest::Store(CopyId { fragment, generation: receipts.id.generation }, self.write_bytes);
             let request = Request::Fragment { map_version: placement.get_map().version, scope, request };
             let (holder, payload) = (receipts.get_holder(index).server, fragments[usize::from(index)].parts.clone());
             self.calls.push((index, Call::start(self.session, placement, holder, &request, payload)?));

@@ -115,7 +115,7 @@ impl PoolState {
                 self.map_request_count += 1;
                 Ok(Response::Map { delta: map.compute_delta(known_version), clock: Epoch::from_unix_time(SERVER_TIME) })
             }
-            Request::Fragment { request: FragmentRequest::Store(copy), .. } => {
+            Request::Fragment { request: FragmentRequest::Store(copy, _), .. } => {
                 verify_fragment(copy.fragment, payload).unwrap();
                 self.store_count += 1;
                 self.fragments.insert((server, copy.fragment), Bytes::copy_from_slice(payload));

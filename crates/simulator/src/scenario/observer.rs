@@ -64,7 +64,7 @@ impl Observer {
         self.trace_checksum = compute_crc32c(&encode(&entry));
         match request {
             Request::Group { request: GroupRequest::Commit(commit), .. } => self.observe_commit(world, process, commit),
-            Request::Fragment { scope, request: FragmentRequest::Store(copy), .. } => {
+            Request::Fragment { scope, request: FragmentRequest::Store(copy, _), .. } => {
                 self.observe_store(world, process, *scope, copy.fragment, payload);
             }
             Request::Group { request: GroupRequest::Read { container: CONTAINER, .. }, .. } => {

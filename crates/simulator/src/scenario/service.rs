@@ -106,7 +106,7 @@ pub(super) async fn handle_fragment_request(
         Ok(gather.build_reply(get_span(&stored, gather.get_stored_range())))
     };
     let response = match request {
-        FragmentRequest::Store(copy) => {
+        FragmentRequest::Store(copy, _) => {
             store_copy(world, is_client, instance, scope, copy, payload).await?;
             // A window of zero allows one fragment at a time.
             let window_bytes = if world.draw_bool(0.2) { 0 } else { 1 << 20 };

@@ -130,7 +130,7 @@ fn create_fragment_request(request: FragmentRequest) -> Request {
 }
 
 fn create_store() -> Request {
-    create_fragment_request(FragmentRequest::Store(CopyId { fragment: FRAGMENT, generation: STRIPE.generation }))
+    create_fragment_request(FragmentRequest::Store(CopyId { fragment: FRAGMENT, generation: STRIPE.generation }, 0))
 }
 
 fn create_fetch(length: u32) -> Request {

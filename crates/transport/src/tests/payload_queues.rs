@@ -30,7 +30,7 @@ impl Service for QueuedService {
 }
 
 fn get_destination(request: &Request) -> usize {
-    let Request::Fragment { request: FragmentRequest::Store(copy), .. } = request else { panic!("{request:?}") };
+    let Request::Fragment { request: FragmentRequest::Store(copy, _), .. } = request else { panic!("{request:?}") };
     copy.fragment.index.into()
 }
 
@@ -51,7 +51,8 @@ impl Fixture {
 
     fn send_from_new_client(&self, index: u8) -> (Connector, ReplyFuture) {
         let copy = CopyId { fragment: FragmentId { stripe: STRIPE, index }, generation: STRIPE.generation };
-        let (request, payload) = (create_fragment_request(FragmentRequest::Store(copy)), Bytes::from_static(&PAYLOAD));
+        let (request, payload) =
+            (create_fragment_request(FragmentRequest::Store(copy, 0)), Bytes::from_static(&PAYLOAD));
         let connector = Connector::new(self.server.derive_administrator());
         let reply = connector.send_request(&self.server.address, &request, Payload::from_iter([payload]));
         (connector, reply)

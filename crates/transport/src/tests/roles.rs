@@ -90,7 +90,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, Request::Sweep),
         (Server, group(GroupRequest::CheckReclamation)),
         (Server, group(GroupRequest::Expire(epochstore_protocol::Generation(1)))),
-        (Server, create_fragment_request(FragmentRequest::Store(rebuilt_copy))),
+        (Server, create_fragment_request(FragmentRequest::Store(rebuilt_copy, 0))),
         (Server, create_fragment_request(FragmentRequest::Delete(vec![]))),
         (Server, create_fragment_request(FragmentRequest::FindMissing(vec![]))),
         (Server, group(GroupRequest::FindGarbage { container, holder: instance, copies: vec![] })),
