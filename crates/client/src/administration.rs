@@ -117,8 +117,12 @@ impl Pool {
         label: &str,
     ) -> Result<Credential> {
         let credential = self.get_session().get_credential().derive(role, expiry_unix_seconds)?;
-        self.update_service(PoolRequest::RegisterCredential { claims: credential.claims, label: label.into() }).await?;
-        Ok(credential)
+        let request = PoolRequest::RegisterCredential { claims: credential.claims, label: label.into() };
+        match self.get_session().call_pool(request).await? {
+            PoolReply::ContainerNonce(nonce) => Ok(credential.bind_to_container(nonce)),
+            PoolReply::Done => Ok(credential),
+            other => Err(reject_reply(other)),
+        }
     }
 
     /// Lists the recorded and the revoked credentials.

@@ -1,6 +1,7 @@
 //! The state of a whole pool, aggregated from what each reachable server reports.
 
 mod health;
+mod times;
 mod tolerance;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::health::Health;
 use self::health::{assess_health, list_problems};
+use self::times::describe_time_offset;
 use crate::support::reject_reply;
 use crate::{Error, Pool, Result};
 
@@ -194,10 +196,11 @@ impl Pool {
         let requests: Vec<_> =
             reachable.map(|(server, _)| tolerate_failure(self.fetch_server_status(server))).collect();
         let start_time = Instant::now();
-        let (reports, service, records) = tokio::join!(
+        let (reports, service, records, times) = tokio::join!(
             join_all(requests),
             tolerate_failure(self.fetch_service_status()),
-            tolerate_failure(self.list_containers())
+            tolerate_failure(self.list_containers()),
+            tolerate_failure(self.fetch_times())
         );
         let mut reports: Vec<_> = reports.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
         // A leader may have answered this much earlier than the holder.
@@ -207,7 +210,10 @@ impl Pool {
         // The server that sent the map may not have received a change that has already been acknowledged.
         let placement =
             session.wait_for_map(reports.iter().map(|report| report.map_version).fold(map.version, Ord::max)).await?;
-        Ok(aggregate_status(&placement, &reports, service?, &records?.unwrap_or_default()))
+        let mut status = aggregate_status(&placement, &reports, service?, &records?.unwrap_or_default());
+        status.problems.extend(times?.and_then(describe_time_offset));
+        status.health = assess_health(&status);
+        Ok(status)
     }
 
     async fn fetch_server_status(&self, server: ServerId) -> Result<ServerStatus> {

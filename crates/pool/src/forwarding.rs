@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use epochstore_protocol::timeouts::{DISK_STALL_TIMEOUT, POOL_REQUEST_TIMEOUT};
 use epochstore_protocol::{
-    ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, Result, UpdateAttempt,
+    ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, PoolTimes, Result,
+    UpdateAttempt,
 };
 use tokio::time::{sleep, timeout};
 
@@ -55,6 +56,13 @@ pub(crate) async fn execute_request(
         PoolRequest::OpenContainer(name) => read_catalog(node, caller, |catalog| catalog.open_container(&name)).await,
         PoolRequest::GetContainer(container) => {
             read_catalog(node, caller, |catalog| catalog.get_container(container)).await
+        }
+        PoolRequest::GetTimes => {
+            let reading = node.timekeeper.clock.update_clock(|clock, now| clock.get_reading(now));
+            let times = reading.pool_time.zip(reading.median_wall_time);
+            let (pool_time, wall_time) =
+                times.ok_or_else(|| Error::Unavailable("the server has no pool time yet".into()))?;
+            Ok(PoolReply::Times(PoolTimes { pool_time, wall_time }))
         }
         PoolRequest::StoreCatalog => {
             run_merged(node, MergeableRequest::Synchronize).await?;

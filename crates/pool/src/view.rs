@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::raft::{LogId, VoterId};
-use crate::state::{BranchId, CatalogDelta, History, RecordEdit, VersionedCatalog};
+use crate::state::{AccessDelta, BranchId, CatalogDelta, History, RecordEdit, VersionedCatalog};
 
 /// The versions that a server has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +94,7 @@ impl Update {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum CatalogUpdate {
-    Delta(Box<CatalogDelta>, Arc<BTreeMap<ContainerId, Quota>>),
+    Delta(Box<CatalogDelta>, Arc<BTreeMap<ContainerId, Quota>>, Box<AccessDelta>),
     /// For a receiver that lacks only recent changes of snapshots and horizons.
     Edits(Vec<Arc<RecordEdit>>),
 }
@@ -151,8 +151,10 @@ impl Publication {
         let map = self.map.as_ref().filter(|map| map.version > known.map);
         let catalog = match self.catalog.list_edits(known.catalog) {
             Some(edits) => Some(CatalogUpdate::Edits(edits)),
-            None => (self.catalog.compute_delta(known.catalog))
-                .map(|delta| CatalogUpdate::Delta(delta.into(), self.catalog.get_catalog().quotas.clone())),
+            None => (self.catalog.compute_delta(known.catalog)).map(|delta| {
+                let access = self.catalog.compute_access_delta(known.catalog);
+                CatalogUpdate::Delta(delta.into(), self.catalog.get_catalog().quotas.clone(), access.into())
+            }),
         };
         let history = self.get_history().copy_suffix(map.map_or(MapVersion(u64::MAX), |_| known.map), known.catalog);
         let source = Some(Box::new((self.origin, history)));
@@ -179,7 +181,7 @@ impl Publication {
             new_map = map.map(|map| (map, stamp));
         }
         let new_version = match &update.catalog {
-            Some(CatalogUpdate::Delta(delta, _)) => (delta.base_version <= versions.catalog).then_some(delta.version),
+            Some(CatalogUpdate::Delta(delta, ..)) => (delta.base_version <= versions.catalog).then_some(delta.version),
             Some(CatalogUpdate::Edits(edits)) => edits
                 .iter()
                 .map(|edit| edit.version)
@@ -199,10 +201,11 @@ impl Publication {
             self.origin = Origin { catalog_entry: self.origin.catalog_entry, ..origin };
         }
         match update.catalog {
-            Some(CatalogUpdate::Delta(delta, quotas)) => {
+            Some(CatalogUpdate::Delta(delta, quotas, access)) => {
                 let is_applied = self.catalog.apply_delta(*delta);
                 if is_applied {
                     self.catalog.replace_quotas(quotas);
+                    self.catalog.apply_access_delta(*access);
                     self.catalog.extend_history(history);
                 }
             }

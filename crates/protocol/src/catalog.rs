@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use container_map::ContainerMap;
 pub use snapshot_kind::*;
 
-use crate::{CatalogVersion, ContainerId, CredentialId, Epoch, Quota, Redundancy};
+use crate::{CatalogVersion, ContainerId, CredentialId, CredentialRecord, Epoch, Quota, Redundancy};
 
 /// Upper bound of the length of a container, snapshot or array name.
 pub const NAME_BYTES_MAX: usize = 1024;
@@ -128,9 +128,21 @@ pub struct Catalog {
     /// The quotas of the containers that have one. They are stored separately, because disk format 3 has none.
     #[serde(skip)]
     pub quotas: Arc<BTreeMap<ContainerId, Quota>>,
+    /// The registered credentials. They are stored separately too.
+    #[serde(skip)]
+    pub credentials: Arc<BTreeMap<CredentialId, CredentialRecord>>,
+    /// See [`Self::get_container_nonce`]. They are stored separately too.
+    #[serde(skip)]
+    pub container_nonces: Arc<BTreeMap<ContainerId, u64>>,
 }
 
 impl Catalog {
+    /// Returns a random value that tells `container`, if it exists, from a lost one with the same id. It is 0 for a
+    /// container from before disk format 5.
+    pub fn get_container_nonce(&self, container: ContainerId) -> Option<u64> {
+        self.containers.contains_key(&container).then(|| self.container_nonces.get(&container).copied().unwrap_or(0))
+    }
+
     /// Returns whether `container` existed and was deleted. An id above `last_container` may be newer than this copy.
     pub fn is_deleted(&self, container: ContainerId) -> bool {
         container <= self.last_container && !self.containers.contains_key(&container)

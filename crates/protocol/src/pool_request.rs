@@ -224,7 +224,8 @@ pub enum PoolRequest {
     },
     /// Answered by `Ticket`. Servers merge concurrent requests along a tree, so those may get the same one.
     DrawTicket,
-    /// Records a credential that the sender has derived or holds. Answered by `Done`, also if its id is recorded already.
+    /// Records a credential that the sender has derived or holds. Answered by `ContainerNonce`, or without an existing
+    /// container by `Done`, also if its id is recorded already.
     RegisterCredential {
         /// The credential.
         claims: Claims,
@@ -284,6 +285,8 @@ pub enum PoolRequest {
         /// What to do with it.
         change: CheckpointChange,
     },
+    /// Answered by `Times`, by the receiving server itself.
+    GetTimes,
 }
 
 /// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.
@@ -321,6 +324,15 @@ pub struct ServiceStatus {
     pub catalog_usage: Vec<CatalogUsage>,
     /// The quotas of the containers that have one.
     pub quotas: Arc<BTreeMap<ContainerId, Quota>>,
+}
+
+/// A server's values of the times that all servers share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolTimes {
+    /// The pool time, which counts from 1970.
+    pub pool_time: Duration,
+    /// The median of the servers' wall clocks, by which credentials expire.
+    pub wall_time: Duration,
 }
 
 /// The credentials that the pool service knows.
@@ -361,4 +373,8 @@ pub enum PoolReply {
     LogPositionsRecorded(Vec<LogPositionReport>),
     /// The highest reported log position of each group, or 0, in request order.
     LogPositions(Vec<(GroupId, u64)>),
+    /// See `Catalog::get_container_nonce`.
+    ContainerNonce(u64),
+    /// The times.
+    Times(PoolTimes),
 }

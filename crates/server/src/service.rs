@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, Commit, CredentialId, Error, FragmentRequest, GroupRequest, HistoryStamp, PoolRequest, Request,
-    Response, Result, Role, StripeScope, UpdateAttempt,
+    Catalog, Claims, Commit, ContainerId, CredentialId, Error, FragmentRequest, GroupRequest, HistoryStamp,
+    PoolRequest, Request, Response, Result, Role, StripeScope, UpdateAttempt,
 };
 use epochstore_transport::{Credential, Link, PayloadQueue, Responder, Service, UnreadPayload};
 use tokio::sync::{SetOnce, watch};
@@ -236,6 +236,24 @@ impl Service for ServerService {
         match self.check_readiness() {
             Ok(()) => self.node.continue_history(known).map(Some),
             Err(error) => known.map_or(Ok(None), |_| Err(error)),
+        }
+    }
+
+    fn verify_container_nonce(&self, container: ContainerId, nonce: u64, request: &Request) -> Result<()> {
+        let catalog = self.catalogs.borrow();
+        // These tell the holder of a lost container's credential that it does not exist.
+        let is_lookup = matches!(
+            request,
+            Request::GetMap { .. } | Request::WaitForMap { .. } | Request::Pool(PoolRequest::OpenContainer(_))
+        );
+        match catalog.get_container_nonce(container) {
+            Some(actual) if actual != nonce => Err(Error::PermissionDenied(format!(
+                "the credential is for a container that had id {container} before the pool was restored or formatted again"
+            ))),
+            None if container > catalog.last_container && !is_lookup => {
+                Err(Error::Unavailable(format!("catalog_version={} has no container {container} yet", catalog.version)))
+            }
+            _ => Ok(()),
         }
     }
 

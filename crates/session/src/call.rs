@@ -355,6 +355,7 @@ fn is_update(request: &PoolRequest) -> bool {
             | PoolRequest::GetContainer(_)
             | PoolRequest::ListContainers
             | PoolRequest::ListCredentials
+            | PoolRequest::GetTimes
             | PoolRequest::DrawTicket
             | PoolRequest::DrawClientIndexes(_)
             | PoolRequest::BeginSnapshot { .. }

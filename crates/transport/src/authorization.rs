@@ -157,6 +157,7 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::ReportUsage(_) => ("reporting the usage of a quota", Right::Serve),
         PoolRequest::ReportLogPositions(_) => ("reporting log positions", Right::Serve),
         PoolRequest::GetLogPositions(_) => ("reading log positions", Right::Serve),
+        PoolRequest::GetTimes => ("reading the servers' time", Right::Connect),
         PoolRequest::StoreCatalog => ("storing the catalog", Right::Administer),
         PoolRequest::AdvanceHorizon { .. } => ("advancing a horizon", Right::Serve),
         PoolRequest::GetConfigurations(_) => ("reading group configurations", Right::Administer),

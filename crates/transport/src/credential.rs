@@ -21,6 +21,7 @@ pub(crate) enum Purpose {
     ClientProof = 3,
     Datagram = 4,
     ClientId = 5,
+    ContainerBinding = 6,
 }
 
 /// An HMAC-SHA-256 key.
@@ -30,6 +31,11 @@ pub(crate) struct Secret(pub(crate) [u8; SECRET_BYTES]);
 impl Secret {
     pub(crate) fn compute_tag(&self, purpose: Purpose, bytes: &[u8]) -> [u8; SECRET_BYTES] {
         self.compute_mac(purpose, bytes).finalize().into_bytes().into()
+    }
+
+    /// Returns the secret of a credential with `container_nonce`. Its holder cannot compute `self` from it.
+    fn bind_to_container(&self, container_nonce: u64) -> Self {
+        Self(self.compute_tag(Purpose::ContainerBinding, &container_nonce.to_le_bytes()))
     }
 
     /// Compares `tag` with a prefix of the expected tag, in constant time.
@@ -49,6 +55,8 @@ pub(crate) struct Identity {
     pub(crate) claims: Claims,
     /// The administrator that derived the credential. `None` means the root key.
     pub(crate) issuer: Option<Claims>,
+    /// See [`Credential::bind_to_container`].
+    pub(crate) container_nonce: Option<u64>,
 }
 
 impl Identity {
@@ -81,6 +89,7 @@ pub struct Credential {
     /// What the holder may do.
     pub claims: Claims,
     pub(crate) issuer: Option<Claims>,
+    pub(crate) container_nonce: Option<u64>,
     pub(crate) secret: Secret,
 }
 
@@ -95,7 +104,7 @@ impl Credential {
     pub fn generate_pool() -> Self {
         let pool = PoolId(u128::from_le_bytes(generate_random_bytes()));
         let claims = Claims { pool, id: generate_credential_id(), role: Role::Server, expiry_unix_seconds: None };
-        Self { claims, issuer: None, secret: Secret(generate_random_bytes()) }
+        Self { claims, issuer: None, container_nonce: None, secret: Secret(generate_random_bytes()) }
     }
 
     /// Returns a new credential with fewer rights, without contacting the pool.
@@ -109,6 +118,12 @@ impl Credential {
             role,
             expiry_unix_seconds,
         })
+    }
+
+    /// Returns a credential that servers refuse if its container has another nonce. `self` must be a result of
+    /// [`Self::derive`]. After a restore or a second format, a new container can have the id of a lost one.
+    pub fn bind_to_container(self, container_nonce: u64) -> Self {
+        Self { container_nonce: Some(container_nonce), secret: self.secret.bind_to_container(container_nonce), ..self }
     }
 
     /// Returns `bytes` followed by a tag that only servers of this pool can compute.
@@ -131,7 +146,7 @@ impl Credential {
     }
 
     pub(crate) fn get_identity(&self) -> Identity {
-        Identity { claims: self.claims, issuer: self.issuer }
+        Identity { claims: self.claims, issuer: self.issuer, container_nonce: self.container_nonce }
     }
 
     /// Recomputes the secret that the holder of `identity` must know. `self` is the server credential.
@@ -142,11 +157,12 @@ impl Credential {
                 identity.claims.pool, self.claims.pool
             )));
         }
-        match identity.issuer {
-            None if identity.claims.role == Role::Server => Ok(self.secret.clone()),
-            None => Ok(self.derive_with_claims(identity.claims)?.secret),
-            Some(issuer) => Ok(self.derive_with_claims(issuer)?.derive_with_claims(identity.claims)?.secret),
-        }
+        let secret = match identity.issuer {
+            None if identity.claims.role == Role::Server => self.secret.clone(),
+            None => self.derive_with_claims(identity.claims)?.secret,
+            Some(issuer) => self.derive_with_claims(issuer)?.derive_with_claims(identity.claims)?.secret,
+        };
+        Ok(identity.container_nonce.map(|nonce| secret.bind_to_container(nonce)).unwrap_or(secret))
     }
 
     fn derive_with_claims(&self, claims: Claims) -> Result<Self> {
@@ -159,7 +175,12 @@ impl Credential {
                 )));
             }
         };
-        Ok(Self { claims, issuer, secret: Secret(self.secret.compute_tag(Purpose::Derivation, &encode(&claims))) })
+        Ok(Self {
+            claims,
+            issuer,
+            container_nonce: None,
+            secret: Secret(self.secret.compute_tag(Purpose::Derivation, &encode(&claims))),
+        })
     }
 }
 

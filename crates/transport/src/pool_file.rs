@@ -29,6 +29,7 @@ struct Document {
     pool: String,
     servers: Vec<String>,
     secret: String,
+    container_nonce: Option<String>,
     credential: ClaimsTable,
     issuer: Option<ClaimsTable>,
 }
@@ -71,6 +72,7 @@ impl PoolFile {
             pool: self.credential.claims.pool.to_string(),
             servers: self.servers.clone(),
             secret: hex::encode(self.credential.secret.0),
+            container_nonce: self.credential.container_nonce.map(|nonce| hex::encode(nonce.to_be_bytes())),
             credential: ClaimsTable::new(self.credential.claims),
             issuer: self.credential.issuer.map(ClaimsTable::new),
         };
@@ -91,7 +93,10 @@ impl PoolFile {
             format!("line {line_number}: {}", error.message())
         })?;
         let pool = PoolId(u128::from_be_bytes(parse_hexadecimal("pool", &document.pool)?));
+        let nonce_bytes =
+            document.container_nonce.map(|text| parse_hexadecimal("container_nonce", &text)).transpose()?;
         let credential = Credential {
+            container_nonce: nonce_bytes.map(u64::from_be_bytes),
             claims: document.credential.parse_claims(pool)?,
             issuer: document.issuer.map(|issuer| issuer.parse_claims(pool)).transpose()?,
             secret: Secret(parse_hexadecimal::<SECRET_BYTES>("secret", &document.secret)?),

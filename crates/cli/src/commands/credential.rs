@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use epochstore_client::{CredentialId, PoolFile};
@@ -80,7 +80,7 @@ async fn create_credential(context: &Context, arguments: CreateArguments) -> Res
         Some(name) => Role::ReadWrite(pool.open_container(name).await?.get_id()),
         None => Role::Administrator,
     };
-    let unix_time = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    let unix_time = pool.fetch_wall_time().await?;
     let expiry_unix_seconds = arguments.expires_in.map(|lifetime| (unix_time + lifetime).as_secs_f64().ceil() as u64);
     let credential = pool.create_credential(role, expiry_unix_seconds, &arguments.label.unwrap_or_default()).await?;
     let (id, pool_file) = (credential.claims.id, PoolFile { servers, credential });
@@ -99,7 +99,7 @@ async fn print_credentials(context: &Context) -> Result<()> {
     let containers: BTreeMap<_, _> = pool.list_containers().await?.into_iter().map(|entry| (entry.id, entry)).collect();
     let expiries: BTreeMap<_, _> =
         records.iter().map(|record| (record.claims.id, record.claims.expiry_unix_seconds)).collect();
-    let unix_time = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    let unix_time = pool.fetch_wall_time().await?;
     let format_row = |CredentialRecord { claims, issuer, label, creation_time }| {
         let (role, container) = match claims.role {
             Role::ReadOnly(id) => ("read-only", Some(containers.get(&id))),

@@ -156,3 +156,64 @@ async fn run_commits_and_opens_after_a_reader_has_taken_every_lease() {
         run.open_checkpoint(CheckpointSelector::Step(1)).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn credential_of_a_lost_container_does_not_reach_a_new_one_with_its_id() {
+    let cluster = start_cluster(5);
+    let PoolFile { servers, credential: issuer } = PoolFile::load(&cluster.get_pool_path()).unwrap();
+    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let role = Role::ReadWrite(administrator.create_container("storm", Default::default()).await.unwrap().get_id());
+    let path = cluster.get_pool_path().with_file_name("writer.toml");
+    let open_container = async || Pool::connect(&path).await?.open_container("storm").await.map(drop);
+    let save_credential = |credential| PoolFile { servers: servers.clone(), credential }.save(&path).unwrap();
+    let read_nonce_line = || {
+        std::fs::read_to_string(&path)
+            .unwrap()
+            .lines()
+            .find(|line| line.starts_with("container_nonce"))
+            .unwrap()
+            .to_owned()
+    };
+    save_credential(administrator.create_credential(role, None, "").await.unwrap());
+    open_container().await.unwrap();
+    let current_line = read_nonce_line();
+
+    save_credential(issuer.derive(role, None).unwrap().bind_to_container(1));
+    let (text, lost_line) = (std::fs::read_to_string(&path).unwrap(), read_nonce_line());
+    for line in [&lost_line, &current_line, ""] {
+        std::fs::write(&path, text.replace(&lost_line, line)).unwrap();
+        let result = open_container().await;
+        assert!(matches!(result, Err(epochstore_client::Error::PermissionDenied(_))), "{line}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn unregistered_credential_is_listed_after_its_first_use() {
+    let cluster = start_cluster(5);
+    let pool_file = PoolFile::load(&cluster.get_pool_path()).unwrap();
+    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let role = Role::ReadOnly(administrator.create_container("storm", Default::default()).await.unwrap().get_id());
+    let reader = connect_with_role(&pool_file, role).await;
+    reader.open_container("storm").await.unwrap();
+    let record = administrator.list_credentials().await.unwrap().records.pop().unwrap();
+    assert_eq!(
+        (record.claims, record.issuer),
+        (reader.get_session().get_credential().claims, Some(pool_file.credential.claims.id))
+    );
+}
+
+#[tokio::test]
+async fn write_beyond_a_quota_stores_no_fragment() {
+    let cluster = start_cluster(5);
+    let pool = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let container = pool.create_container("storm", Default::default()).await.unwrap();
+    let array = container.open_or_create_byte_array("data").await.unwrap();
+    pool.set_quota("storm", Some(4 << 20)).await.unwrap();
+    let result = array.write_bytes(0, vec![1; 8 << 20]).await;
+    assert!(
+        matches!(&result, Err(epochstore_client::Error::NoSpace(message)) if message.contains("quota")),
+        "{result:?}"
+    );
+    assert_eq!(pool.get_status().await.unwrap().stored_bytes, 0);
+    array.write_bytes(0, vec![1; 1 << 20]).await.unwrap();
+}

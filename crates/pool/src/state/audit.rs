@@ -44,7 +44,13 @@ impl PoolState {
                 let action = if marker == RunMarker::Pin { "unpin_checkpoint" } else { "delete_checkpoint" };
                 (action, get_name(&container), Some(marker.format_name(id)))
             }
-            PoolRequest::RegisterCredential { claims, .. } if !self.credentials.contains_key(&claims.id) => {
+            // A container credential that registers itself was created earlier.
+            PoolRequest::RegisterCredential { claims, .. }
+                if claims.id == caller.credential && claims.role != Role::Administrator =>
+            {
+                return None;
+            }
+            PoolRequest::RegisterCredential { claims, .. } if !catalog.credentials.contains_key(&claims.id) => {
                 let (action, container) = match &claims.role {
                     Role::ReadOnly(container) => ("create_read_only_credential", get_name(container)),
                     Role::ReadWrite(container) => ("create_read_write_credential", get_name(container)),
@@ -64,7 +70,7 @@ impl PoolState {
             _ => return None,
         };
         let credential = if caller == Caller::SERVER { "server-key".into() } else { caller.credential.to_string() };
-        let label = self.credentials.get(&caller.credential).map(|record| record.label.clone());
+        let label = catalog.credentials.get(&caller.credential).map(|record| record.label.clone());
         Some(AuditRecord { action, container, subject, credential, label: label.filter(|label| !label.is_empty()) })
     }
 }

@@ -42,5 +42,5 @@ pub(super) struct Owner {
     pub lease_secret: Option<u64>,
 }
 
-/// By container and snapshot name. It holds secrets, so it is not part of the catalog, which clients can read.
+/// By container and snapshot name. It holds secrets, so it is not part of the containers' records, which clients can read.
 pub(super) type OwnerTable = BTreeMap<ContainerId, BTreeMap<String, Owner>>;

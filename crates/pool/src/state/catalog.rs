@@ -1,5 +1,7 @@
 //! The catalog together with the version of each part's last change, from which any holder computes deltas.
 
+mod access;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -9,6 +11,8 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::access::AccessDelta;
+use super::caller::OwnerTable;
 use super::history::{Branch, BranchId, History};
 use super::{Cache, RecordEdit};
 
@@ -24,6 +28,7 @@ pub(crate) struct VersionedCatalog {
     catalog: Arc<Catalog>,
     changed_versions: ContainerMap<CatalogVersion>,
     deletion_version: CatalogVersion,
+    /// The last change of the revoked or the registered credentials.
     revocation_version: CatalogVersion,
     /// Ascending. A version that changed anything else has none.
     #[serde(skip)]
@@ -31,6 +36,8 @@ pub(crate) struct VersionedCatalog {
     /// See [`StoredCatalog`].
     #[serde(skip)]
     history: Arc<History>,
+    #[serde(skip)]
+    owners: Arc<OwnerTable>,
 }
 
 type EncodedCatalog = (Arc<Catalog>, ContainerMap<CatalogVersion>, CatalogVersion, CatalogVersion);
@@ -49,18 +56,20 @@ impl TryFrom<EncodedCatalog> for VersionedCatalog {
 
 /// A catalog with the parts that its own encoding omits, because disk format 3 has none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct StoredCatalog(VersionedCatalog, Arc<BTreeMap<ContainerId, Quota>>, Arc<History>);
+pub(crate) struct StoredCatalog(VersionedCatalog, Arc<BTreeMap<ContainerId, Quota>>, Arc<History>, Box<AccessDelta>);
 
 impl From<VersionedCatalog> for StoredCatalog {
     fn from(catalog: VersionedCatalog) -> Self {
         let (quotas, history) = (catalog.catalog.quotas.clone(), catalog.history.clone());
-        Self(catalog, quotas, history)
+        let access = catalog.compute_access_delta(CatalogVersion::default());
+        Self(catalog, quotas, history, access.into())
     }
 }
 
 impl From<StoredCatalog> for VersionedCatalog {
-    fn from(StoredCatalog(mut catalog, quotas, history): StoredCatalog) -> Self {
+    fn from(StoredCatalog(mut catalog, quotas, history, access): StoredCatalog) -> Self {
         catalog.replace_quotas(quotas);
+        catalog.apply_access_delta(*access);
         Self { history, recent_edits: Cache::default(), ..catalog }
     }
 }
@@ -141,7 +150,13 @@ impl VersionedCatalog {
         let record = Arc::new(record);
         catalog.last_container = catalog.last_container.max(record.id);
         let previous = catalog.containers.insert(record.id, record.clone());
-        if let Some(edit) = previous.and_then(|old| RecordEdit::compare_records(catalog.version, &old, &record, quota))
+        match &previous {
+            None => self.assign_nonce(record.id),
+            Some(old) if old.snapshots.len() > record.snapshots.len() => self.prune_owners(&record),
+            Some(_) => {}
+        }
+        if let Some(edit) =
+            previous.and_then(|old| RecordEdit::compare_records(self.catalog.version, &old, &record, quota))
         {
             let edits = &mut self.recent_edits.0;
             if RECENT_EDIT_COUNT_MAX.is_reached_by(edits.len()) {
@@ -160,6 +175,7 @@ impl VersionedCatalog {
         catalog.containers.remove(&container);
         Arc::make_mut(&mut catalog.quotas).remove(&container);
         self.changed_versions.remove(&container);
+        self.prune_access_tables();
         self.deletion_version = self.catalog.version;
         debug_assert_eq!(self.changed_versions.len(), self.catalog.containers.len());
     }
@@ -200,8 +216,11 @@ impl VersionedCatalog {
 
     /// Takes the contents of `other`. The version does not descend, although uncommitted entries may have raised it.
     pub(super) fn replace_contents(&mut self, other: Self) {
-        let version = std::mem::replace(self, other).catalog.version.max(self.catalog.version);
-        Arc::make_mut(&mut self.catalog).version = version;
+        let previous = std::mem::replace(self, other).catalog;
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.version = previous.version.max(catalog.version);
+        // A server's copy can lack the credentials of disk format 4.
+        Arc::make_mut(&mut catalog.credentials).extend(BTreeMap::clone(&previous.credentials));
     }
 
     /// Moves past every version and container id that lost entries can have assigned, because groups and credentials
@@ -217,6 +236,8 @@ impl VersionedCatalog {
         }
         self.changed_versions = self.changed_versions.keys().map(|&container| (container, version)).collect();
         (self.deletion_version, self.revocation_version) = (version, version);
+        self.catalog.clone().containers.values().for_each(|record| self.prune_owners(record));
+        self.prune_access_tables();
         let quotas = self.catalog.quotas.iter().filter(|(id, _)| self.catalog.containers.contains_key(id));
         let quotas = quotas.map(|(&id, &quota)| (id, Quota { used_bytes: 0, accounting_version: version, ..quota }));
         self.replace_quotas(Arc::new(quotas.collect()));
@@ -248,6 +269,7 @@ impl VersionedCatalog {
         let Some(old) = self.catalog.containers.get(&edit.container) else { return false };
         let Some(record) = edit.edit_record(old) else { return false };
         self.put_record_and_quota(record, edit.quota);
+        edit.last_owner.into_iter().for_each(|owner| self.set_last_owner(edit.container, owner));
         debug_assert_eq!(self.catalog.version, edit.version);
         true
     }

@@ -16,7 +16,7 @@ pub(super) type CredentialTable = BTreeMap<CredentialId, CredentialRecord>;
 impl PoolState {
     /// Answers `ListCredentials`.
     pub(crate) fn list_credentials(&self) -> PoolReply {
-        let mut records: Vec<_> = self.credentials.values().cloned().collect();
+        let mut records: Vec<_> = self.get_catalog().credentials.values().cloned().collect();
         records.sort_by_key(|record| record.creation_time);
         PoolReply::Credentials(CredentialListing { records, revoked: self.get_catalog().revoked_credentials.clone() })
     }
@@ -29,26 +29,37 @@ impl PoolState {
         label: &str,
     ) -> Result<()> {
         validate_label(label)?;
-        if self.credentials.contains_key(&claims.id) {
+        if self.get_catalog().credentials.contains_key(&claims.id) {
             return Ok(());
         }
-        if self.credentials.len() >= CREDENTIAL_COUNT_MAX {
+        if self.get_catalog().credentials.len() >= CREDENTIAL_COUNT_MAX {
             self.remove_invalid_credentials(now);
         }
-        if self.credentials.len() >= CREDENTIAL_COUNT_MAX {
+        if self.get_catalog().credentials.len() >= CREDENTIAL_COUNT_MAX {
             return Err(Error::NoSpace(format!(
                 "the pool has {CREDENTIAL_COUNT_MAX} valid credentials; revoke one first"
             )));
         }
-        let issuer = (caller != Caller::SERVER && claims.role != Role::Administrator).then_some(caller.credential);
-        self.credentials
+        let issuer = match caller.credential == claims.id {
+            true => caller.issuer,
+            false => (caller != Caller::SERVER && claims.role != Role::Administrator).then_some(caller.credential),
+        };
+        self.containers
+            .get_catalog_mut()
+            .change_credentials()
             .insert(claims.id, CredentialRecord { claims, issuer, label: label.into(), creation_time: now });
         Ok(())
     }
 
+    /// Returns the answer to a successful `RegisterCredential`.
+    pub(super) fn build_registration_reply(&self, role: Role) -> PoolReply {
+        let (Role::ReadWrite(container) | Role::ReadOnly(container)) = role else { return PoolReply::Done };
+        self.get_catalog().get_container_nonce(container).map_or(PoolReply::Done, PoolReply::ContainerNonce)
+    }
+
     fn remove_invalid_credentials(&mut self, now: Duration) {
         let catalog = self.get_catalog().clone();
-        self.credentials.retain(|_, CredentialRecord { claims, issuer, .. }| {
+        self.containers.get_catalog_mut().change_credentials().retain(|_, CredentialRecord { claims, issuer, .. }| {
             Caller::new(claims, *issuer).verify_not_revoked(&catalog).is_ok()
                 && claims.expiry_unix_seconds.is_none_or(|expiry| expiry > now.as_secs())
                 && !matches!(claims.role, Role::ReadWrite(id) | Role::ReadOnly(id) if catalog.is_deleted(id))
@@ -81,7 +92,7 @@ mod tests {
         (1..=CREDENTIAL_COUNT_MAX as u64).for_each(|id| register(id, 0).unwrap());
         assert!(matches!(register(u64::MAX, 9), Err(Error::NoSpace(_))));
         assert_eq!((register(2, 9), register(u64::MAX, 10)), (Ok(()), Ok(())));
-        assert_eq!(state.credentials.len(), CREDENTIAL_COUNT_MAX);
-        assert!(!state.credentials.contains_key(&CredentialId(1)));
+        assert_eq!(state.get_catalog().credentials.len(), CREDENTIAL_COUNT_MAX);
+        assert!(!state.get_catalog().credentials.contains_key(&CredentialId(1)));
     }
 }

@@ -8,6 +8,8 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::caller::Owner;
+
 /// A change that inserts more snapshots travels as the whole record.
 const INSERTED_COUNT_MAX: Threshold<usize> = define_threshold!(4, 0..=0);
 
@@ -21,6 +23,8 @@ pub(crate) struct RecordEdit {
     /// The indexes of the snapshots that `inserted` replaces.
     replaced: Range<usize>,
     inserted: Vec<Arc<Snapshot>>,
+    /// The owner of the snapshot that the edit appends, if that expires.
+    pub(super) last_owner: Option<Owner>,
 }
 
 impl RecordEdit {
@@ -44,6 +48,7 @@ impl RecordEdit {
                 quota,
                 replaced: start..old.snapshots.len() - suffix_length,
                 inserted: inserted.to_vec(),
+                last_owner: None,
             })
     }
 

@@ -33,7 +33,7 @@ pub(crate) use audit::AuditRecord;
 pub use caller::Caller;
 use caller::OwnerTable;
 use capacity::UsageBounds;
-pub(crate) use catalog::{CatalogDelta, StoredCatalog, VersionedCatalog};
+pub(crate) use catalog::{AccessDelta, CatalogDelta, StoredCatalog, VersionedCatalog};
 use containers::ContainerTable;
 pub(crate) use containers::validate_name;
 use credentials::CredentialTable;
@@ -50,6 +50,7 @@ use tokens::{TokenKey, TokenTable};
 
 /// The pool map, the catalog and the recorded group configurations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "EncodedState", into = "EncodedState")]
 pub struct PoolState {
     pool: PoolId,
     /// `None` until `Format`.
@@ -58,20 +59,43 @@ pub struct PoolState {
     /// Indexed by group id.
     configurations: Vec<GroupConfiguration>,
     tokens: TokenTable,
-    owners: OwnerTable,
-    credentials: CredentialTable,
     /// See [`StoredQuotas`].
-    #[serde(skip)]
     usages: UsageTable,
-    #[serde(skip)]
     usage_bounds: Cache<UsageBounds>,
     /// The highest committed log position that each group has reported. See [`StoredHistory`].
-    #[serde(skip)]
     log_positions: BTreeMap<GroupId, u64>,
 }
 
 /// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits.
-pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>, BTreeSet<ServerId>);
+pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>, BTreeSet<ServerId>, BTreeMap<ContainerId, u64>);
+
+/// The stored layout of [`PoolState`] since disk format 3.
+#[derive(Serialize, Deserialize)]
+struct EncodedState(PoolStateV1, OwnerTable, Arc<CredentialTable>);
+
+impl From<PoolState> for EncodedState {
+    fn from(state: PoolState) -> Self {
+        let (owners, credentials) =
+            (state.get_versioned_catalog().get_owners().clone(), state.get_catalog().credentials.clone());
+        Self(
+            PoolStateV1(state.pool, state.servers, state.containers, state.configurations, state.tokens),
+            owners,
+            credentials,
+        )
+    }
+}
+
+impl From<EncodedState> for PoolState {
+    fn from(EncodedState(base, owners, credentials): EncodedState) -> Self {
+        let (mut state, credentials) = (Self::from(base), Some(credentials));
+        state.containers.get_catalog_mut().apply_access_delta(AccessDelta {
+            owners,
+            credentials,
+            ..Default::default()
+        });
+        state
+    }
+}
 
 /// Data that saves work and changes no result. It is not stored, and all values compare as equal.
 #[derive(Clone, Debug, Default)]
@@ -84,7 +108,7 @@ impl<T> PartialEq for Cache<T> {
 }
 
 /// The stored layout of [`PoolState`] in disk formats 1 and 2.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct PoolStateV1(PoolId, Option<ServerTable>, ContainerTable, Vec<GroupConfiguration>, TokenTable);
 
 impl From<PoolStateV1> for PoolState {
@@ -102,8 +126,6 @@ impl PoolState {
             containers: ContainerTable::default(),
             configurations: Vec::new(),
             tokens: TokenTable::default(),
-            owners: OwnerTable::new(),
-            credentials: CredentialTable::new(),
             usages: UsageTable::new(),
             usage_bounds: Cache::default(),
             log_positions: BTreeMap::new(),
@@ -173,10 +195,12 @@ impl PoolState {
     }
 
     pub(crate) fn export_history(&self) -> StoredHistory {
-        (self.get_versioned_catalog().get_history().clone(), self.log_positions.clone(), self.list_unused_servers())
+        let nonces = BTreeMap::clone(&self.get_catalog().container_nonces);
+        (self.get_versioned_catalog().get_history().clone(), self.log_positions.clone(), self.list_unused_servers(), nonces)
     }
 
-    pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers): StoredHistory) {
+    pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers, nonces): StoredHistory) {
+        self.containers.get_catalog_mut().apply_access_delta(AccessDelta { nonces, ..Default::default() });
         self.containers.get_catalog_mut().extend_history(history);
         self.log_positions = log_positions;
         if let Some(servers) = &mut self.servers {
@@ -235,7 +259,6 @@ impl PoolState {
     /// Removes the provisional pins and expiring snapshots whose time is at or before `now`.
     pub fn expire_pins(&mut self, now: Duration) {
         self.containers.expire_pins(now);
-        self.prune_owners();
     }
 
     /// Continues on another leader's clock: each pin keeps at `new_time` the lifetime that it had at `old_time`.
@@ -285,6 +308,7 @@ impl PoolState {
             PoolRequest::Reintegrate(servers) => self.get_servers_mut()?.reintegrate_servers(servers)?,
             PoolRequest::GetServiceStatus
             | PoolRequest::StoreCatalog
+            | PoolRequest::GetTimes
             | PoolRequest::DrawTicket
             | PoolRequest::DrawClientIndexes(_)
             | PoolRequest::Recover { .. } => {
@@ -303,7 +327,6 @@ impl PoolState {
             PoolRequest::ListContainers => return Ok(self.get_versioned_catalog().list_containers()),
             PoolRequest::DeleteContainer(container) => {
                 self.containers.delete_container(*container)?;
-                self.owners.remove(container);
                 self.usages.remove(container);
                 self.usage_bounds.0.remove(&Some(*container));
             }
@@ -354,7 +377,8 @@ impl PoolState {
             PoolRequest::GetConfigurations(groups) => return self.get_configurations(groups.iter().copied()),
             PoolRequest::SwapConfigurations(swaps) => return self.swap_configurations(swaps),
             PoolRequest::RegisterCredential { claims, label } => {
-                self.register_credential(now, sender, *claims, label)?
+                self.register_credential(now, sender, *claims, label)?;
+                return Ok(self.build_registration_reply(claims.role));
             }
             &PoolRequest::SetQuota { container, limit_bytes } => self.set_quota(container, limit_bytes)?,
             PoolRequest::ReportUsage(reports) => {

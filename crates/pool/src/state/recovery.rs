@@ -25,7 +25,6 @@ impl PoolState {
         self.containers.recover_catalog(cached);
         self.usage_bounds.0.clear();
         self.usages.clear();
-        self.prune_owners();
     }
 
     /// Like [`Self::recover_catalog`], but `catalog` is known to be newer, and has its quotas and history.

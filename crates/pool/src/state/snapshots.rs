@@ -2,7 +2,6 @@
 //!
 //! A `caller` of `None` is a log entry from before disk format 3, to which no rule about kinds or owners applies.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_protocol::{
@@ -15,7 +14,7 @@ use super::capacity::compute_charge;
 
 impl PoolState {
     pub(super) fn get_owner(&self, container: ContainerId, name: &str) -> Option<&Owner> {
-        self.owners.get(&container)?.get(name)
+        self.get_versioned_catalog().get_owners().get(&container)?.get(name)
     }
 
     pub(super) fn record_user_snapshot(
@@ -200,22 +199,7 @@ impl PoolState {
         {
             return Err(make_ownership_error(caller, "delete", name));
         }
-        self.containers.delete_snapshot(container, name, is_expiring_only)?;
-        if let Some(owners) = self.owners.get_mut(&container) {
-            owners.remove(name);
-        }
-        Ok(())
-    }
-
-    /// Drops the owners of snapshots that have expired, or whose container is deleted.
-    pub(super) fn prune_owners(&mut self) {
-        let catalog = self.get_catalog().clone();
-        self.owners.retain(|container, owners| {
-            let snapshots = catalog.containers.get(container).into_iter().flat_map(|record| &record.snapshots);
-            let names: BTreeSet<_> = snapshots.filter_map(|entry| entry.expiry_time.and(Some(&entry.name))).collect();
-            owners.retain(|name, _| names.contains(name));
-            !owners.is_empty()
-        });
+        self.containers.delete_snapshot(container, name, is_expiring_only)
     }
 
     fn is_lease_held(&self, container: ContainerId, key: LeaseKey) -> Result<bool> {
@@ -232,7 +216,7 @@ impl PoolState {
         let admission = self.reserve_capacity(container, compute_charge(&snapshot, owner.as_ref()));
         let snapshot = self.containers.record_snapshot(container, snapshot, admission)?;
         if let Some(owner) = owner {
-            self.owners.entry(container).or_default().insert(snapshot.name.clone(), owner);
+            self.containers.get_catalog_mut().set_last_owner(container, owner);
         }
         Ok(snapshot)
     }

@@ -1,5 +1,6 @@
 //! The checks of a client's pool service request that need the groups or the client's role.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -13,11 +14,14 @@ use epochstore_transport::Credential;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 
 use super::update_queues::UpdateQueues;
 
 /// Shorter than a client's timeout, so that the client learns which group does not answer.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Credentials are registered at their first use only below this count, which leaves the rest to `credential create`.
+const FIRST_USE_REGISTRATION_COUNT_MAX: usize = 4096;
 
 /// Passes clients' requests to the pool service.
 pub(super) struct PoolGateway {
@@ -26,11 +30,19 @@ pub(super) struct PoolGateway {
     /// Started by the first request that needs the groups.
     session: OnceLock<Session>,
     update_queues: UpdateQueues,
+    /// The credentials that this server has registered or is registering, so that a job's ranks cause one request.
+    registered_credentials: Mutex<BTreeSet<CredentialId>>,
 }
 
 impl PoolGateway {
     pub(super) fn new(node: PoolNode, credential: Credential) -> Self {
-        Self { node, credential, session: OnceLock::new(), update_queues: UpdateQueues::default() }
+        Self {
+            node,
+            credential,
+            session: OnceLock::new(),
+            update_queues: UpdateQueues::default(),
+            registered_credentials: Mutex::default(),
+        }
     }
 
     pub(super) async fn execute_request(
@@ -89,7 +101,24 @@ impl PoolGateway {
             (Ok(PoolReply::Container(record)), Role::ReadOnly(own) | Role::ReadWrite(own)) if self.is_deleted(own) => {
                 Err(Error::NotFound(format!("container {:?}", record.name)))
             }
+            (Ok(reply), role) if is_open_by_name && role != Role::Server => {
+                self.register_unlisted_credential(caller, claims).await;
+                Ok(reply)
+            }
             (result, _) => result,
+        }
+    }
+
+    /// Makes `credential list` show a credential from before disk format 3, or one that a program has derived.
+    async fn register_unlisted_credential(&self, caller: Caller, claims: Claims) {
+        let listed = self.node.watch_catalog().borrow().credentials.clone();
+        let is_due = !listed.contains_key(&claims.id) && listed.len() < FIRST_USE_REGISTRATION_COUNT_MAX;
+        if is_due && self.registered_credentials.lock().insert(claims.id) {
+            let registration = PoolRequest::RegisterCredential { claims, label: String::new() };
+            if self.node.execute_request_as(caller, registration, None).await.is_err() {
+                // The next use repeats it.
+                self.registered_credentials.lock().remove(&claims.id);
+            }
         }
     }
 

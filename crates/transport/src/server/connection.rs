@@ -335,6 +335,11 @@ impl<'a, S: Service> Connection<'a, S> {
         let readiness = self.service.check_readiness();
         self.identity.check_validity(self.service)?;
         authorize(&self.identity.claims, request)?;
+        if let (Role::ReadWrite(container) | Role::ReadOnly(container), Some(nonce)) =
+            (self.identity.claims.role, self.identity.container_nonce)
+        {
+            self.service.verify_container_nonce(container, nonce, request)?;
+        }
         // `Format` precedes every revocation, and changes nothing in a pool that exists.
         if self.identity.claims.role != Role::Server && !matches!(request, Request::Pool(PoolRequest::Format { .. })) {
             readiness?;

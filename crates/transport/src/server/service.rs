@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Claims, CredentialId, HistoryStamp, Request, Result, get_unix_time};
+use epochstore_protocol::{Claims, ContainerId, CredentialId, HistoryStamp, Request, Result, get_unix_time};
 
 use crate::link::Link;
 use crate::payload_queue::PayloadQueue;
@@ -74,6 +74,11 @@ pub trait Service: Send + Sync + 'static {
     /// Returns the stamp that a client presents in its later handshakes. Fails unless the pool continues the `known` one.
     fn continue_history(&self, _known: Option<HistoryStamp>) -> Result<Option<HistoryStamp>> {
         Ok(None)
+    }
+
+    /// Fails if `request` could reach a `container` that does not have the `nonce` of the sender's credential.
+    fn verify_container_nonce(&self, _container: ContainerId, _nonce: u64, _request: &Request) -> Result<()> {
+        Ok(())
     }
 
     /// Returns whether `credential` was revoked. It is called for every request from a client.

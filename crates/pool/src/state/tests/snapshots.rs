@@ -1,6 +1,6 @@
 //! Tests the kinds and owners of snapshots, and the bounds of the catalog and the other tables.
 
-use epochstore_protocol::{CatalogClass, CheckpointId, LeaseKey, RunMarker, SnapshotKind};
+use epochstore_protocol::{CatalogClass, CheckpointId, Claims, LeaseKey, Role, RunMarker, SnapshotKind};
 
 use super::*;
 use crate::view::{Publication, View};
@@ -93,7 +93,7 @@ fn a_reader_ends_only_its_own_protection() {
     }
     let mut expired = state.clone();
     expired.expire_pins(NOW + SECOND);
-    assert_eq!(expired.owners, OwnerTable::new());
+    assert_eq!(*expired.get_versioned_catalog().get_owners(), OwnerTable::new());
     execute_as(&mut state, READER, make_release(KEY)).unwrap();
     execute_as(&mut state, READER, make_deletion(2, "analysis")).unwrap();
     assert_eq!(list_kinds(&state), []);
@@ -213,4 +213,44 @@ fn a_revoked_candidate_is_not_promoted_although_its_epoch_is_readable() {
     }
     assert!(matches!(execute_as(&mut state, WRITER, make_promotion(3, ID, EPOCH)), Err(Error::NotFound(_))));
     assert_eq!(list_kinds(&state), []);
+}
+
+#[test]
+fn recovery_from_a_servers_catalog_keeps_credentials_owners_and_nonces() {
+    // A server that follows each version receives edits, and another one a delta.
+    for is_following in [true, false] {
+        let mut survivor = create_pool(5);
+        survivor.begin_branch(77);
+        let (mut lost, view) = (survivor.clone(), View::new(Publication::default()));
+        let claims = Claims {
+            pool: PoolId(1),
+            id: READER.credential,
+            role: Role::ReadOnly(CONTAINER),
+            expiry_unix_seconds: None,
+        };
+        let requests = [
+            make_creation(1, "newer"),
+            PoolRequest::RegisterCredential { claims, label: "analyst".into() },
+            make_recording(2, "deleted", EPOCH, Some(SECOND)),
+            make_recording(3, "analysis", EPOCH, Some(SECOND)),
+            make_deletion(4, "deleted"),
+            make_lease(KEY),
+        ];
+        for request in requests {
+            let is_published = is_following || request == make_lease(KEY);
+            execute_as(&mut lost, READER, request).unwrap();
+            if is_published {
+                let publication = Publication { catalog: lost.get_versioned_catalog().clone(), ..Default::default() };
+                view.apply_update(decode(&encode(&publication.compute_update(view.get_versions()))).unwrap()).unwrap();
+            }
+        }
+        let cached = view.get_state().publication.catalog.clone();
+        assert_eq!(&cached, lost.get_versioned_catalog());
+        survivor.recover_state(Some(decode(&encode(&StoredCatalog::from(cached))).unwrap()), None);
+        assert_eq!(survivor.list_credentials(), lost.list_credentials());
+        assert_eq!(survivor.get_catalog().get_container_nonce(lost.get_catalog().last_container), Some(77));
+        execute_as(&mut survivor, READER, make_lease(KEY)).unwrap();
+        assert!(execute_as(&mut survivor, OTHER_READER, make_deletion(5, "analysis")).is_err());
+        execute_as(&mut survivor, READER, make_deletion(6, "analysis")).unwrap();
+    }
 }
