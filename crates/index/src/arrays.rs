@@ -6,7 +6,7 @@
 use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, Extent, ObjectId};
 
 use crate::bounds::Bounds;
-use crate::chunk::ChunkKey;
+use crate::chunk::{Chunk, ChunkKey};
 use crate::container::{Container, StripeSlots};
 use crate::expiry::make_piece_expiry;
 use crate::piece::{ExtentPiece, Filter, Footprint};
@@ -28,16 +28,28 @@ impl Container {
     }
 
     /// Hides at `epoch` all that was written at or below it to one object from `first_chunk` on, or to all objects.
-    pub fn hide_chunks(&mut self, object: Option<ObjectId>, first_chunk: u64, epoch: Epoch) {
-        for chunk_slot in self.chunks.list_slots(object, first_chunk) {
+    pub fn hide_chunks(
+        &mut self,
+        object: Option<ObjectId>,
+        first_chunk: u64,
+        epoch: Epoch,
+        is_selected: impl Fn(&Chunk) -> bool,
+    ) {
+        for chunk_slot in self.chunks.list_slots(object, first_chunk, is_selected) {
             self.hide_box(chunk_slot, None, epoch, epoch);
             self.remove_chunk_if_empty(chunk_slot);
         }
     }
 
     /// Writes at `epoch` the pieces of one object, or of all objects, that are visible at the lower `restored_epoch`.
-    pub fn restore_chunks(&mut self, object: Option<ObjectId>, restored_epoch: Epoch, epoch: Epoch) {
-        for chunk_slot in self.chunks.list_slots(object, 0) {
+    pub fn restore_chunks(
+        &mut self,
+        object: Option<ObjectId>,
+        restored_epoch: Epoch,
+        epoch: Epoch,
+        is_selected: impl Fn(&Chunk) -> bool,
+    ) {
+        for chunk_slot in self.chunks.list_slots(object, 0, is_selected) {
             let mut pieces =
                 self.chunks.slab[chunk_slot].copy_pieces(&Filter::select_visible(&[], restored_epoch), |_| true);
             pieces.sort_unstable();

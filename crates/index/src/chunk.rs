@@ -134,9 +134,18 @@ impl ChunkTable {
         Ok(None)
     }
 
-    /// Returns the slots of the chunks of one object, or of all objects, in key order.
-    pub fn list_slots(&self, object: Option<ObjectId>, first_chunk: u64) -> Vec<u32> {
+    /// Returns the slots of the selected chunks of one object, or of all objects, in key order.
+    pub fn list_slots(
+        &self,
+        object: Option<ObjectId>,
+        first_chunk: u64,
+        is_selected: impl Fn(&Chunk) -> bool,
+    ) -> Vec<u32> {
         let (first, last) = (object.unwrap_or(ObjectId(0)), object.unwrap_or(ObjectId(u128::MAX)));
-        self.slots.range(ChunkKey::make_range((first, first_chunk), (last, u64::MAX))).map(|(_, &slot)| slot).collect()
+        self.slots
+            .range(ChunkKey::make_range((first, first_chunk), (last, u64::MAX)))
+            .map(|(_, &slot)| slot)
+            .filter(|&slot| is_selected(&self.slab[slot]))
+            .collect()
     }
 }

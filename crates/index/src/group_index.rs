@@ -110,9 +110,10 @@ impl GroupIndex {
     pub fn apply_update(&mut self, update: &IndexUpdate, epoch: Epoch) -> Vec<StripeLocation> {
         self.write_count += u64::from(update.get_write_count());
         let needs_all_tombstones = self.needs_all_tombstones(update);
+        let has_intents = self.has_intents_beside_rollback(update);
         self.modify_container(update.container, |container| {
             let slots = container.hold_stripes(update);
-            container.apply_writes(update, &slots, epoch, needs_all_tombstones);
+            container.apply_writes(update, &slots, epoch, needs_all_tombstones, has_intents);
             container.release_stripes(&slots)
         })
     }
@@ -431,14 +432,21 @@ impl GroupIndex {
             })
     }
 
+    /// Returns whether `update` has a rollback, below whose epoch an intent may yet be applied.
+    fn has_intents_beside_rollback(&self, update: &IndexUpdate) -> bool {
+        update.iter_rollback_epochs().next().is_some()
+            && self.intents.values().any(|intent| intent.update.container == update.container)
+    }
+
     fn resolve_intent(&mut self, id: CommitId, epoch: Option<Epoch>) -> Vec<StripeLocation> {
         let Some(intent) = self.intents.remove(&id) else { return Vec::new() };
         self.guard_intents.remove(&id);
         let needs_all_tombstones = self.needs_all_tombstones(&intent.update);
+        let has_intents = self.has_intents_beside_rollback(&intent.update);
         self.memory_bytes -= intent.estimate_memory_bytes();
         self.modify_container(intent.update.container, |container| {
             if let Some(epoch) = epoch {
-                container.apply_writes(&intent.update, &intent.slots, epoch, needs_all_tombstones);
+                container.apply_writes(&intent.update, &intent.slots, epoch, needs_all_tombstones, has_intents);
             }
             container.release_stripes(&intent.slots)
         })

@@ -2,7 +2,7 @@
 
 use epochstore_protocol::{Epoch, Mutation, ObjectId, StripeLocation};
 
-use crate::chunk::ChunkKey;
+use crate::chunk::{Chunk, ChunkKey};
 use crate::container::{Container, StripeSlots};
 use crate::expiry::{PunchScope, Subject};
 use crate::piece::LAST_EPOCH;
@@ -27,13 +27,15 @@ impl Container {
 
     /// `slots` is the result of [`Self::hold_stripes`]. Extents and values in a stripe that it refused are skipped.
     ///
-    /// A key without a value gets a tombstone only if `needs_all_tombstones`.
+    /// A key without a value gets a tombstone only if `needs_all_tombstones`. `has_intents` tells whether other writes
+    /// may still be applied at lower epochs.
     pub fn apply_writes(
         &mut self,
         update: &IndexUpdate,
         slots: &[Option<u32>],
         first_epoch: Epoch,
         needs_all_tombstones: bool,
+        has_intents: bool,
     ) {
         // An intent need not hold its inline stripes, because it contains their payloads.
         let inline_slots: Vec<_> = (update.iter_inline_stripes())
@@ -48,14 +50,14 @@ impl Container {
                 match mutation {
                     Mutation::PunchValue(key)
                         if !needs_all_tombstones && self.values.find_visible(key, epoch).is_none() => {}
-                    _ => self.apply_mutation(mutation, &slots, epoch),
+                    _ => self.apply_mutation(mutation, &slots, epoch, has_intents),
                 }
             }
         }
         inline_slots.into_iter().for_each(|(_, slot)| self.stripes.release_stripe(slot));
     }
 
-    fn apply_mutation(&mut self, mutation: &Mutation, slots: &StripeSlots, epoch: Epoch) {
+    fn apply_mutation(&mut self, mutation: &Mutation, slots: &StripeSlots, epoch: Epoch, has_intents: bool) {
         match mutation {
             // An intent that was checked before its object was destroyed must not leave bytes that nothing deletes.
             Mutation::WriteExtents { object, .. }
@@ -80,11 +82,11 @@ impl Container {
             | Mutation::Rollback { epoch: restored_epoch, .. }
                 if *restored_epoch >= epoch => {}
             Mutation::LegacyRollback { object, epoch: restored_epoch } => {
-                self.roll_back(*object, *restored_epoch, epoch);
+                self.roll_back(*object, *restored_epoch, epoch, true);
                 self.last_rollback_epoch = self.last_rollback_epoch.max(epoch);
             }
             Mutation::Rollback { object, epoch: restored_epoch } => {
-                self.roll_back(*object, *restored_epoch, epoch);
+                self.roll_back(*object, *restored_epoch, epoch, has_intents);
                 if object.is_none() {
                     self.dropped_tombstone_epoch = self.dropped_tombstone_epoch.max(epoch);
                 }
@@ -108,11 +110,16 @@ impl Container {
 
     fn punch_scope(&mut self, scope: PunchScope, epoch: Epoch) {
         match scope {
-            PunchScope::Container => self.hide_chunks(None, 0, epoch),
-            PunchScope::Object(object) => self.hide_chunks(Some(object), 0, epoch),
-            PunchScope::Chunks(object, first_chunk) => self.hide_chunks(Some(object), first_chunk, epoch),
+            PunchScope::Container => self.hide_chunks(None, 0, epoch, |_| true),
+            PunchScope::Object(object) => self.hide_chunks(Some(object), 0, epoch, |_| true),
+            PunchScope::Chunks(object, first_chunk) => self.hide_chunks(Some(object), first_chunk, epoch, |_| true),
             PunchScope::Dkey(..) => {}
         }
+        self.finish_punch(scope, epoch);
+    }
+
+    /// Hides the values in `scope`, and whatever is applied there later at a lower epoch.
+    fn finish_punch(&mut self, scope: PunchScope, epoch: Epoch) {
         self.hide_values(&scope, epoch);
         self.expiries.insert((epoch, Subject::Punch(Box::new(scope.clone()))));
         let memory_bytes = scope.estimate_memory_bytes();
@@ -129,17 +136,21 @@ impl Container {
         }
         if epoch < self.last_epoch {
             // These extents would have been refused, had the destruction been applied first.
-            self.hide_chunks(Some(object), 0, self.last_epoch);
+            self.hide_chunks(Some(object), 0, self.last_epoch, |_| true);
         }
         self.destroyed_objects.insert(object, epoch);
         self.expiries.insert((epoch, Subject::Tombstone(Box::new(object))));
     }
 
     /// Punches the scope at `epoch`, then writes again at `epoch` what was visible at `restored_epoch`.
-    fn roll_back(&mut self, object: Option<ObjectId>, restored_epoch: Epoch, epoch: Epoch) {
+    ///
+    /// A chunk that has not changed since then stays as it is, unless `copies_all_chunks`.
+    fn roll_back(&mut self, object: Option<ObjectId>, restored_epoch: Epoch, epoch: Epoch, copies_all_chunks: bool) {
         let scope = object.map_or(PunchScope::Container, PunchScope::Object);
-        self.punch_scope(scope.clone(), epoch);
-        self.restore_chunks(object, restored_epoch, epoch);
+        let is_copied = |chunk: &Chunk| copies_all_chunks || chunk.last_epoch > restored_epoch;
+        self.hide_chunks(object, 0, epoch, is_copied);
+        self.finish_punch(scope.clone(), epoch);
+        self.restore_chunks(object, restored_epoch, epoch, is_copied);
         self.unarchive_visible(object, restored_epoch);
         self.restore_values(&scope, restored_epoch, epoch);
         self.destroyed_objects.retain(|&destroyed, &mut at| {

@@ -112,3 +112,15 @@ fn repeated_lookups_at_a_snapshot_follow_late_writes_and_swaps() {
     driver.index.apply_update(&make_metadata_update(vec![Mutation::PunchObject(OBJECT)]), snapshot);
     assert_eq!(look_up(&driver), []);
 }
+
+#[test]
+fn a_rollback_copies_no_unchanged_chunk() {
+    let mut driver = Driver::default();
+    let base = driver.write(&make_scattered_regions()[..2000]);
+    driver.write(&[make_region(1, &[(0, 1)])]);
+    let previous_bytes = driver.index.get_memory_bytes();
+    let epoch = driver.commit(&make_metadata_update(vec![Mutation::Rollback { object: None, epoch: base }]));
+    assert!(driver.index.get_memory_bytes() < previous_bytes + 1024);
+    let count_extents = |chunk| driver.find_extents(vec![make_region(chunk, &[(0, MIB)])], epoch).unwrap().len();
+    assert_eq!([0, 1].map(count_extents), [2000, 0]);
+}
