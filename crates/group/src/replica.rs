@@ -269,28 +269,36 @@ type ImageHeader = (GroupConfiguration, GroupState, Vec<Bytes>);
 
 fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: Rope) -> Rope {
     let mut image = Rope::from(Bytes::from_static(&[IMAGE_FORMAT_VERSION]));
-    image.push_delimited(encode(&(configuration, state, records, state.outcomes.copy_fence)).into());
+    image.push_delimited(
+        encode(&(configuration, state, records, state.outcomes.copy_fence, &state.outcomes.expired_results)).into(),
+    );
     index.iter_parts().for_each(|part| image.push_part(part.clone()));
     image
 }
 
 /// Returns the header and the encoded index.
 fn split_image(mut image: Rope) -> Result<(ImageHeader, Rope)> {
-    match image.take_prefix(1).map(|bytes| bytes[0]) {
+    let (mut header, index): (ImageHeader, Rope) = match image.take_prefix(1).map(|bytes| bytes[0]) {
         Some(1) => {
             let bytes = image.into_bytes();
-            decode_prefix(&bytes).map(|(header, index)| (header, bytes.slice_ref(index).into()))
+            decode_prefix(&bytes).map(|(header, index)| (header, bytes.slice_ref(index).into()))?
         }
-        Some(2) => Ok((decode(&image.take_delimited().unwrap_or_default())?, image)),
+        Some(2) => (decode(&image.take_delimited().unwrap_or_default())?, image),
         Some(IMAGE_FORMAT_VERSION) => {
-            let (mut header, copy_fence): (ImageHeader, _) = decode(&image.take_delimited().unwrap_or_default())?;
+            let (mut header, copy_fence, expired_results): (ImageHeader, _, _) =
+                decode(&image.take_delimited().unwrap_or_default())?;
             header.1.outcomes.copy_fence = copy_fence;
-            Ok((header, image))
+            header.1.outcomes.expired_results = expired_results;
+            return Ok((header, image));
         }
-        version => Err(Error::Malformed(format!(
-            "the replica image has format version {version:?}, expected 1 to {IMAGE_FORMAT_VERSION}"
-        ))),
-    }
+        version => {
+            return Err(Error::Malformed(format!(
+                "the replica image has format version {version:?}, expected 1 to {IMAGE_FORMAT_VERSION}"
+            )));
+        }
+    };
+    header.1.outcomes.reset_expired_results();
+    Ok((header, index))
 }
 
 fn encode_marker(position: LogPosition, entry: &Entry) -> Bytes {

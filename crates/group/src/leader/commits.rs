@@ -36,7 +36,10 @@ impl Leader {
         id: CommitId,
         context: &mut Context,
     ) -> Result<()> {
-        if let Some(result) = self.replica.state.get_outcome(id, &context.options) {
+        if let Some(mut result) = self.replica.state.get_outcome(id, &context.options) {
+            if matches!(result, Err(Error::Expired { fence }) if id.generation < fence) {
+                result = self.replica.state.outcomes.expired_results.find_result(id).unwrap_or(result);
+            }
             self.finish_commit(token, id, &[], result, context);
             return Ok(());
         }

@@ -4,6 +4,7 @@
 //! included. Nothing here reads a clock or the pool map.
 
 mod commits;
+mod expired_results;
 mod maintenance;
 mod outcomes;
 

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::expired_results::ExpiredResults;
 use crate::entry::LogPosition;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub(crate) struct OutcomeTable {
     /// Refuses stripes and copies, but no commit id. An image stores it after the table.
     #[serde(skip)]
     pub copy_fence: Generation,
+    /// An image stores them after the table.
+    #[serde(skip)]
+    pub expired_results: ExpiredResults,
     /// No result depends on its order of iteration.
     clients: HashMap<u64, ClientRecord>,
     result_count: usize,
@@ -56,6 +60,11 @@ impl OutcomeTable {
     /// Returns the fence of stripes and copies.
     pub fn get_fence(&self) -> Generation {
         self.fence.max(self.copy_fence)
+    }
+
+    /// Completes a table from an image of disk format 4 or earlier, which has no expired results.
+    pub fn reset_expired_results(&mut self) {
+        self.expired_results = ExpiredResults::new(self.fence);
     }
 
     /// Returns the count of client records and results.
@@ -126,11 +135,20 @@ impl OutcomeTable {
     pub fn expire_outcomes(&mut self, fence: Generation, position: LogPosition) {
         let fence = self.fence.max(fence);
         self.fence = fence;
-        self.clients.retain(|_, client| {
-            client.results.retain(|stored| stored.key.1 >= fence || stored.position > position);
+        let mut expired_results = Vec::new();
+        self.clients.retain(|&client_id, client| {
+            client.results.retain(|stored| {
+                let (sequence, generation) = stored.key;
+                let is_kept = generation >= fence || stored.position > position;
+                if let (false, Ok(epoch)) = (is_kept, &stored.result) {
+                    expired_results.push((CommitId { generation, client: client_id, sequence }, *epoch));
+                }
+                is_kept
+            });
             client.results.shrink_to_fit();
             client.generation_max >= fence || !client.results.is_empty()
         });
+        self.expired_results.add_results(expired_results);
         self.clients.shrink_to(2 * self.clients.len());
         self.result_count = self.clients.values().map(|client| client.results.len()).sum();
         for (client, container) in std::mem::take(&mut self.shares).containers {

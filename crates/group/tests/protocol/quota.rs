@@ -114,3 +114,20 @@ fn an_abort_gives_a_lasting_verdict_at_a_full_quota() {
         assert_eq!([&applied, &refused].map(|commit| cluster.commit(commit)), results);
     }
 }
+
+#[test]
+fn an_abort_finds_an_expired_result_after_a_failover() {
+    for groups in [&[FIRST][..], &[FIRST, SECOND]] {
+        let mut cluster = Cluster::start(6);
+        let commits = [1, 2].map(|content| cluster.build_commit(groups, content));
+        let epoch = cluster.commit(&commits[0]).unwrap();
+        cluster.run_for(Duration::from_secs(200));
+        cluster.kill_server(cluster.get_leader(FIRST));
+        cluster.run_for(Duration::from_secs(2));
+        assert!(commits.iter().all(|commit| matches!(cluster.commit(commit), Err(Error::Expired { .. }))));
+        let results = commits.map(|commit| {
+            cluster.call_group(FIRST, GroupRequest::Abort { container: CONTAINER, id: commit.id }).map(get_epoch)
+        });
+        assert_eq!(results, [Ok(epoch), Err(Error::Aborted)]);
+    }
+}

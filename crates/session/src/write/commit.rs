@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use epochstore_placement::Placement;
 use epochstore_protocol::{
     Commit, CommitPart, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, MapVersion, Mutation,
     Redundancy, Request, Result, Role,
@@ -147,24 +148,31 @@ impl Session {
         let mut history = AttemptHistory { ambiguous_error: None, is_idempotent: batch.is_idempotent, is_read_only };
         let mut guard: Option<CommitGuard<'_>> = None;
         let mut last_request = None;
-        // Whether `NoSpace` has refused the repetition of an attempt that may have been applied.
+        // Whether `NoSpace` or `Expired` has refused the repetition of an attempt that may have been applied.
         let mut needs_abort = false;
         let mut validated_epoch = Epoch::ZERO;
         let start_time = shared.watchdog.get_active_time();
         loop {
             let placement = self.get_placement();
-            if std::mem::take(&mut needs_abort)
-                && let Some(id) = guard.as_ref().map(|guard| guard.id)
-            {
-                let request = GroupRequest::Abort { container: batch.container, id };
-                match self.query_outcome(Request::Group { map_version: MapVersion(0), group, request }).await {
-                    Some(Err(Error::Aborted)) => {
-                        (guard, history.ambiguous_error) = (None, None);
+            if let Some(id) = guard.as_ref().map(|guard| guard.id).filter(|_| needs_abort) {
+                let (map_version, request) =
+                    (placement.get_map().version, GroupRequest::Abort { container: batch.container, id });
+                let mut request = Request::Group { map_version, group, request };
+                let error = match self.request_verdict(&retrier, &placement, &mut request).await? {
+                    Ok(epoch) => return Ok(epoch),
+                    Err(error) => error,
+                };
+                match history.handle_error(id.generation, &error) {
+                    NextStep::Fail(error) => return Err(error),
+                    NextStep::Resend | NextStep::ReplaceStripes => {
+                        history.back_off(&mut retrier, map_version, error).await?
+                    }
+                    NextStep::ReplaceIds => {
+                        (guard, needs_abort) = (None, false);
                         (plan, admission) = self.plan_again(batch, start_time, &history)?;
                     }
-                    Some(outcome) => return outcome,
-                    None => {}
                 }
+                continue;
             }
             if !plan.stripes.iter_mut().all(|stripe| stripe.apply_placement(&placement)) {
                 let store_start_time = shared.watchdog.get_active_time();
@@ -213,13 +221,9 @@ impl Session {
             let map_version = placement.get_map().version;
             let request =
                 last_request.insert(Request::Group { map_version, group, request: GroupRequest::Commit(commit) });
-            let error = match retrier.run_attempt(self.call_leader(&placement, request)).await {
-                Ok(Ok(GroupReply::Epoch(epoch))) => return Ok(epoch),
-                Ok(Ok(reply)) => {
-                    return Err(Error::OutcomeUnknown(make_unexpected_reply_error("a commit", &reply).to_string()));
-                }
-                Ok(Err(error)) => error,
-                Err(TimedOut(message)) => return Err(Error::OutcomeUnknown(message)),
+            let error = match self.request_verdict(&retrier, &placement, request).await? {
+                Ok(epoch) => return Ok(epoch),
+                Err(error) => error,
             };
 
             if let Error::Expired { fence } = error {
@@ -233,6 +237,10 @@ impl Session {
             let next_step = history.handle_error(current_guard.id.generation, &error);
             needs_abort = matches!(error, Error::NoSpace(_)) && history.may_be_applied();
             match next_step {
+                NextStep::Fail(Error::OutcomeUnknown(_)) => {
+                    needs_abort = true;
+                    continue;
+                }
                 NextStep::Fail(error) => return Err(error),
                 NextStep::Resend => {}
                 NextStep::ReplaceStripes | NextStep::ReplaceIds => {
@@ -241,6 +249,21 @@ impl Session {
                 }
             }
             history.back_off(&mut retrier, map_version, error).await?;
+        }
+    }
+
+    /// Sends a commit or its `Abort` once. The outer error ends the write.
+    async fn request_verdict(
+        &self,
+        retrier: &Retrier<'_>,
+        placement: &Placement,
+        request: &mut Request,
+    ) -> Result<Result<Epoch>> {
+        match retrier.run_attempt(self.call_leader(placement, request)).await {
+            Ok(Ok(GroupReply::Epoch(epoch))) => Ok(Ok(epoch)),
+            Ok(Ok(reply)) => Err(Error::OutcomeUnknown(make_unexpected_reply_error("a commit", &reply).to_string())),
+            Ok(Err(error)) => Ok(Err(error)),
+            Err(TimedOut(message)) => Err(Error::OutcomeUnknown(message)),
         }
     }
 

@@ -123,3 +123,23 @@ async fn expiry_after_a_lost_reply_repeats_an_idempotent_write() {
     assert_eq!(epoch, pool.lock_state().commits[1].0);
     assert_eq!(pool.read_write(&session, epoch).await, data);
 }
+
+#[tokio::test]
+async fn no_space_after_a_lost_request_is_definite() {
+    let pool = MockPool::start(5);
+    let session = pool.connect(SessionOptions::default()).await;
+    let errors =
+        [Error::OutcomeUnknown("lost".into())].into_iter().chain((0..1000).map(|_| Error::NoSpace("full".into())));
+    pool.lock_state().commit_faults = errors.map(CommitFault::Refuse).collect();
+    let result = write_chunk(&session, 0, &make_data(1, 50_000)).await;
+    assert!(matches!(result, Err(Error::NoSpace(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn an_expired_result_resolves_a_lost_request_or_reply() {
+    for loss in [CommitFault::LoseReply, CommitFault::Refuse(Error::OutcomeUnknown("lost".into()))] {
+        let expiry = CommitFault::Before(|state| (state.fence, state.has_expired_results) = (FUTURE_FENCE, true));
+        let (result, _, pool) = write_with_faults(vec![loss, expiry]).await;
+        assert_eq!(result, Ok(pool.lock_state().commits[0].0));
+    }
+}

@@ -63,6 +63,8 @@ pub struct PoolState {
     /// The applied commits with their first epochs.
     pub commits: Vec<(Epoch, Commit)>,
     pub fence: Generation,
+    /// Whether an `Abort` gets a verdict on a commit below `fence`.
+    pub has_expired_results: bool,
     /// Whether a report marks its server down.
     pub is_detection_enabled: bool,
     /// A server that answers clients, but cannot reach the pool service, and the count of requests that it has refused.
@@ -158,6 +160,13 @@ impl PoolState {
             Request::Group { group, request: GroupRequest::Commit(commit), .. } => {
                 assert_eq!(self.placement.get_layout(group).get_leader(), Some(server));
                 return self.handle_commit(commit, responder);
+            }
+            Request::Group { request: GroupRequest::Abort { id, .. }, .. } => {
+                let applied = self.commits.iter().find(|(_, applied)| applied.id == id);
+                match id.generation < self.fence && !self.has_expired_results {
+                    true => Err(Error::Expired { fence: self.fence }),
+                    false => applied.map(|(epoch, _)| Response::Group(GroupReply::Epoch(*epoch))).ok_or(Error::Aborted),
+                }
             }
             Request::Group { .. } => Ok(Response::Group(GroupReply::Epoch(self.last_epoch))),
             Request::ReportBadFragment { fragment, .. } => {
@@ -336,6 +345,7 @@ impl MockPool {
         let parameters = PoolParameters { pool, group_count: GROUP_COUNT, initial_server_count: server_count };
         let map = PoolMap { parameters, version: MapVersion(1), servers: addresses.iter().map(make_entry).collect() };
         let state = Arc::new(Mutex::new(PoolState {
+            has_expired_results: false,
             placement: Arc::new(Placement::new(Arc::new(map))),
             fragments: BTreeMap::new(),
             store_count: 0,
