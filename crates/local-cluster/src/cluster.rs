@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use crate::files::{
-    MANIFEST_FILE_NAME, Manifest, POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, lock_directory,
-    write_key_files,
+    MANIFEST_FILE_NAME, Manifest, POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory,
+    lock_directory, write_key_files,
 };
 use crate::ports::{PortReservation, reserve_ports};
 use crate::process::{EXIT_TIMEOUT, ServerProcess, spawn_process};
@@ -188,7 +188,11 @@ impl LocalCluster {
         let unused: Vec<_> = reservations.filter(|new| !self.manifest.ports.contains(&new.port)).take(count).collect();
         self.manifest.ports.extend(unused.iter().map(|reservation| reservation.port));
         self.port_reservations.extend(unused);
-        self.manifest.save(&self.directory)
+        self.manifest.save(&self.directory)?;
+        add_seed_addresses(
+            &self.get_pool_path(),
+            self.manifest.ports.iter().map(|&port| make_address(port).to_string()),
+        )
     }
 
     /// Starts server `index` unless it is running. It does not wait for the server to join the pool.

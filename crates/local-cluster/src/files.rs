@@ -2,10 +2,10 @@
 
 use std::fs::{DirBuilder, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, chown};
 use std::path::Path;
 
-use epochstore_protocol::{Error, Result, Role, describe_io_error};
+use epochstore_protocol::{Error, Result, Role, describe_io_error, draw_random_id};
 use epochstore_transport::{Credential, PoolFile, write_private_file};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,21 @@ pub fn write_key_files(directory: &Path, addresses: Vec<String>) -> Result<()> {
         PoolFile { servers: addresses.clone(), credential }.save(path)?;
     }
     Ok(())
+}
+
+/// Adds `addresses` to the pool file at `path`, so that it outlasts its first servers. The file keeps its owner and mode.
+pub fn add_seed_addresses(path: &Path, addresses: impl IntoIterator<Item = String>) -> Result<()> {
+    let convert_error = |error| describe_io_error("update", path, error);
+    let (target, metadata) = (path.canonicalize().map_err(convert_error)?, path.metadata().map_err(convert_error)?);
+    let mut pool_file = PoolFile::load(&target)?;
+    pool_file.add_servers(addresses);
+    let temporary_path = target.with_extension(format!("{:016x}", draw_random_id()?));
+    pool_file.save(&temporary_path)?;
+    chown(&temporary_path, Some(metadata.uid()), Some(metadata.gid()))
+        .and_then(|()| std::fs::set_permissions(&temporary_path, metadata.permissions()))
+        .and_then(|()| std::fs::rename(&temporary_path, &target))
+        .inspect_err(|_| _ = std::fs::remove_file(&temporary_path))
+        .map_err(convert_error)
 }
 
 /// Creates `path` and its missing parents with mode 0700.

@@ -21,6 +21,6 @@ mod start;
 mod temporary;
 
 pub use cluster::{ClusterOptions, DEFAULT_SERVER_COUNT, LocalCluster, ServerLimits};
-pub use files::{POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, write_key_files};
+pub use files::{POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory, write_key_files};
 pub use start::{StartOptions, wait_for_connection};
 pub use temporary::TemporaryCluster;

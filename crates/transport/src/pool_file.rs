@@ -66,6 +66,15 @@ impl PoolFile {
             .map_err(|reason| Error::InvalidArgument(format!("pool file {}: {reason}", path.display())))
     }
 
+    /// Appends those of `addresses` that `servers` lacks.
+    pub fn add_servers(&mut self, addresses: impl IntoIterator<Item = String>) {
+        for address in addresses {
+            if !self.servers.contains(&address) {
+                self.servers.push(address);
+            }
+        }
+    }
+
     /// Writes the file atomically and durably, with mode 0600.
     pub fn save(&self, path: &Path) -> Result<()> {
         let document = Document {

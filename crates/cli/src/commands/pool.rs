@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
-use epochstore_client::{Pool, ServerId};
-use epochstore_local_cluster::{POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, write_key_files};
+use epochstore_client::{Pool, PoolFile, ServerId};
+use epochstore_local_cluster::{
+    POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory, write_key_files,
+};
 use epochstore_protocol::SERVER_COUNT_MIN;
 use epochstore_server::ServerConfig;
 
@@ -100,7 +102,13 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
                 &servers,
                 placement.get_map().iter_servers().map(|(_, entry)| entry.fault_domain.as_str()),
             )?;
-            Ok(pool.extend(servers.iter().map(ServerSpecification::to_new_server).collect()).await?)
+            pool.extend(servers.iter().map(ServerSpecification::to_new_server).collect()).await?;
+            if let Err(error) =
+                add_seed_addresses(context.get_pool_path()?, servers.iter().map(ServerSpecification::get_address))
+            {
+                eprintln!("warning: the pool is extended, but its pool file does not list the new servers: {error}");
+            }
+            Ok(())
         }
         Command::Drain(selection) => {
             let (pool, servers) = resolve_servers(context, selection).await?;
@@ -186,7 +194,16 @@ async fn recover_service(
     lost_servers: &[ServerSpecification],
     is_loss_accepted: bool,
 ) -> Result<()> {
-    let pool_file = context.load_pool_file()?;
+    let mut pool_file = context.load_pool_file()?;
+    // Only this command reads the key file's addresses, so all may belong to servers that were retired long ago.
+    let sibling_path = context.get_pool_path()?.with_file_name(POOL_FILE_NAME);
+    for path in std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from).into_iter().chain([sibling_path]) {
+        if let Ok(other) = PoolFile::load(&path)
+            && other.credential.claims.pool == pool_file.credential.claims.pool
+        {
+            pool_file.add_servers(other.servers);
+        }
+    }
     let lost_addresses = lost_servers.iter().map(ServerSpecification::get_address).collect();
     if is_loss_accepted {
         context.confirm_action(

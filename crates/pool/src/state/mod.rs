@@ -196,7 +196,12 @@ impl PoolState {
 
     pub(crate) fn export_history(&self) -> StoredHistory {
         let nonces = BTreeMap::clone(&self.get_catalog().container_nonces);
-        (self.get_versioned_catalog().get_history().clone(), self.log_positions.clone(), self.list_unused_servers(), nonces)
+        (
+            self.get_versioned_catalog().get_history().clone(),
+            self.log_positions.clone(),
+            self.list_unused_servers(),
+            nonces,
+        )
     }
 
     pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers, nonces): StoredHistory) {
