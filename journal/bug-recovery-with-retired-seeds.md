@@ -4,10 +4,10 @@
 
 **Symptom.** After the first hosts had been replaced, no server in `server-key.toml` could coordinate the recovery.
 
-**Cause.** No other command reads that file's addresses, so nobody notices when they become obsolete.
+**Cause.** No extension updated a pool file, and no other command reads the key file's addresses.
 
-**Fix.** The command also tries the servers of `EPOCHSTORE_POOL`, and of `pool.toml` beside the key file, if they name the same
-pool. Every other command needs one of those to be current.
+**Fix.** `pool extend` and `cluster extend` add their servers to the administrator's pool file. `pool recover` also tries the servers
+of `EPOCHSTORE_POOL`, and of `pool.toml` beside the key file, if they name the same pool.
 
 **Rejected.** Rewriting the key file in `pool extend`, which runs without it.
 

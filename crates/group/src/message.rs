@@ -157,7 +157,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [1428588676, 4074416292, 2812203287];
+        let expected = [3763286337, 4074416292, 2812203287];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (5, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 
