@@ -7,9 +7,8 @@
 **Cause.** Admission took every punch for a removal, which no memory bound applies to, and the index stored a tombstone of about 600 bytes
 for a key without a value. The memory in flight was estimated from encoded sizes, a thirtieth of that.
 
-**Fix.** Such a key gets a tombstone only if a pending intent could still give it a value. An entry of an old log loses them only if it has over 4,096,
-because fewer tombstones let the logged retention steps advance further, which can make the handle of a logged write stale.
- A commit with over 1,024 punches of absent things in a group is admitted like data. A large removal waits for other commits
+**Fix.** Such a key gets a tombstone only if a pending intent could still give it a value. An entry of an old log [keeps them](bug-legacy-punch-replay.md).
+A commit with over 1,024 punches of absent things in a group is admitted like data. A large removal waits for other commits
 in flight, whose decoded size now counts. With the reserve used, a container's removals wait until its earlier punches of dkeys and
 objects are aggregated.
 
@@ -18,4 +17,3 @@ objects are aggregated.
 **Cost.** One lookup per punch. A request is still decoded before its admission, at up to 20 times its 32 MiB.
 
 **Tests.** `deletions_of_absent_keys_leave_nothing_and_are_bounded`, and the case `missing_key_deletions_abort_servers`.
-Once, by hand, a pool in which that case had aborted three servers of 0.4.0 restarted on this code within the same memory limit.

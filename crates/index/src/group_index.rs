@@ -15,9 +15,6 @@ use crate::records::{
 };
 use crate::update::IndexUpdate;
 
-/// A legacy update with more punches of absent keys gets no tombstones for them, because they could exhaust the memory.
-const LEGACY_EMPTY_PUNCH_COUNT_MAX: usize = 4096;
-
 /// The version index of one group: a deterministic function of the calls that take `&mut self`.
 ///
 /// Those calls cannot fail. Each returns the stripes that it made unreferenced for good, whose fragments the caller
@@ -414,8 +411,7 @@ impl GroupIndex {
     }
 
     fn needs_all_tombstones(&self, update: &IndexUpdate) -> bool {
-        (self.is_legacy_replay && self.count_empty_punches(update) <= LEGACY_EMPTY_PUNCH_COUNT_MAX)
-            || self.has_pending_puts(update)
+        self.is_legacy_replay || self.has_pending_puts(update)
     }
 
     /// Returns whether an intent may yet give a value to a key that `update` punches, at an epoch below the punch's.

@@ -202,3 +202,17 @@ fn rows_with_more_extents_than_one_plan_are_merged() {
         assert!(entry_count <= 2 * u64::from(row_count), "entry_count={entry_count} heights={heights:?} {totals:?}");
     }
 }
+
+#[test]
+fn a_format_4_log_keeps_a_write_after_many_punches_of_absent_keys() {
+    let mut driver = Driver::default();
+    driver.index.set_legacy_replay(true);
+    let make_key = |index: u32| ValueKey { object: ObjectId(1), dkey: "dkey".into(), akey: index.to_string().into() };
+    driver.commit(&make_metadata_update((0..5000).map(make_key).map(Mutation::PunchValue).collect()));
+    let horizon = driver.commit(&make_metadata_update(vec![Mutation::DestroyObject(ObjectId(2))]));
+    driver.set_retention(horizon, &[]);
+    // Format 4 spent this step on the tombstones of the keys, so array handles from before the destruction stayed valid.
+    assert!(driver.run_aggregation_step(&mut AggregationTotals::default()));
+    let write = make_update(make_write(1, OBJECT, &[make_region(0, &[(0, MIB)])]));
+    assert_eq!(driver.index.check_update(&write, None), Ok(()));
+}
