@@ -10,6 +10,6 @@
 
 **Rejected.** Removing the exemption: stripes at a plan's limit of parts would be rewritten for ever.
 
-**Left open.** A stripe with at least half of the new width stays, and so do archived ones.
+**Left open.** An array's stripe with at least half of the new width stays.
 
 **Tests.** The cases `rebuilt_stripes_stay_narrow` and `merged_stripes_stay_narrow_after_extension`.

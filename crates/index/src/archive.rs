@@ -17,6 +17,7 @@ use crate::consistency::ensure_consistent;
 use crate::holder_lists::HolderLists;
 use crate::records::HolderChange;
 use crate::section::{ArchivedValue, LIST_SLOT_BYTES, Section, SectionHeader, SectionTable};
+use crate::waste::WasteTracker;
 
 /// The memory of a section apart from its table and list slots.
 const SECTION_BYTES: usize = 1024;
@@ -182,6 +183,20 @@ impl Archive {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    /// Returns the next stripe to widen, with the end of its section, while the archive exceeds the budget of `waste`.
+    pub fn find_narrow_stripe(&self, waste: &WasteTracker) -> Option<(Epoch, StripeLocation)> {
+        if !waste.exceeds_budget(self.totals.live_bytes, self.totals.stored_bytes) {
+            return None;
+        }
+        let is_wasteful =
+            |section: &&Section| waste.exceeds_budget(section.header.live_bytes, section.header.stored_bytes);
+        self.sections.values().filter(is_wasteful).find_map(|section| {
+            let mut stripes =
+                section.iter_list_slots(0).filter_map(|(row, _)| section.read_location(row, &self.holder_lists));
+            Some((section.header.end, stripes.find(|stripe| waste.is_narrow(stripe.shape))?))
+        })
     }
 
     /// Returns the section, row and list slot of `stripe`.

@@ -25,11 +25,13 @@ const EXAMINED_COUNT_MAX: usize = 32_768;
 
 impl Container {
     /// Continues the search at `cursor`. Every expiry that is added later is above the horizon, and so after the cursor,
-    /// except those of unarchived values: for them the search restarts once a whole section has been emptied.
+    /// except those of unarchived values: for them the search restarts once a whole section has been emptied. For
+    /// values that were too narrow, it restarts once the rewrites have ended.
     pub fn plan_archiving(&self, container: ContainerId, cursor: &mut ArchiveCursor) -> Option<ArchiveStep> {
-        let emptied_count = self.archive.counters.emptied_count;
-        if cursor.emptied_count != emptied_count {
-            *cursor = ArchiveCursor { emptied_count, ..ArchiveCursor::default() };
+        let (emptied_count, widened_count) = (self.archive.counters.emptied_count, self.widened_count);
+        if cursor.emptied_count != emptied_count || (cursor.widened_count != widened_count && !self.has_rewrite_work())
+        {
+            *cursor = ArchiveCursor { emptied_count, widened_count, ..ArchiveCursor::default() };
         }
         cursor.is_finished = false;
         let mut examined_count = 0;

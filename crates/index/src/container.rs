@@ -55,6 +55,9 @@ pub struct Container {
     pub piece_memory_bytes: usize,
     #[serde(skip)]
     pub punch_memory_bytes: usize,
+    /// Counts the swaps that widened one stripe of a value, since the index was decoded. Only planning uses it.
+    #[serde(skip)]
+    pub widened_count: u64,
 }
 
 impl Container {

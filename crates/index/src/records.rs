@@ -41,6 +41,8 @@ pub struct ArchiveCursor {
     pub(crate) after: Option<Expiry>,
     /// The archive's count of emptied sections when the search started.
     pub(crate) emptied_count: u64,
+    /// The same for the container's count of widened stripes.
+    pub(crate) widened_count: u64,
 }
 
 /// Moves one fragment to another holder.
@@ -72,6 +74,8 @@ pub struct RewritePlan {
     pub(crate) inline_runs: Vec<(usize, Bytes)>,
     pub(crate) targets: Vec<SwapTarget>,
     pub(crate) progress: Option<MergeProgress>,
+    /// A narrower stripe would be planned again.
+    pub(crate) data_count_min: u8,
 }
 
 impl RewritePlan {
@@ -119,6 +123,12 @@ impl RewritePlan {
         let stripe = stripe.map(reduce_receipts);
         if let Some(stripe) = &stripe {
             validate_location(stripe)?;
+            if stripe.shape.data_count < self.data_count_min {
+                return Err(Error::Unavailable(format!(
+                    "the rewrite plan needs data_count={}, but its stripe has {}",
+                    self.data_count_min, stripe.shape.data_count
+                )));
+            }
             let mut offset = 0;
             for target in &mut self.targets {
                 if let Some((object, chunk)) = target.chunk {

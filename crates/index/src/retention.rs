@@ -72,6 +72,7 @@ impl Container {
             self.sweeps.iter().map(|sweep| sweep.after.0).min(),
             self.has_unfinished_step().then_some(self.retention.horizon),
             self.find_horizon_work(Epoch::ZERO),
+            self.archive.find_narrow_stripe(&self.stripes.waste).map(|(end, _)| end),
         ];
         ContainerUsage {
             container,
@@ -106,6 +107,7 @@ impl Container {
             self.find_expiry_after(&(self.retention.horizon, Subject::Sections)).map(|expiry| expiry.0),
             self.merge_queue.range((first_epoch, 0)..).next().map(|&(epoch, _)| epoch),
             self.find_waste_work(first_epoch),
+            self.stripes.waste.find_narrow_value(first_epoch).map(|(epoch, _)| epoch),
         ];
         epochs.into_iter().flatten().min()
     }

@@ -2,11 +2,12 @@
 //!
 //! Planning reaches a fixed point whatever shape the new stripes get. A plan either fills half of a stripe, whose result
 //! is then exempt until it loses bytes, or it takes all candidates, and a single result of that is not rewritten alone.
+//! A plan that widens one stripe alone accepts only a wider result.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use epochstore_protocol::{ContainerId, Epoch, FRAGMENT_BYTES_MAX, Result, Span, StripeId, StripeSlice};
+use epochstore_protocol::{ContainerId, Epoch, FRAGMENT_BYTES_MAX, Result, Span, StripeId, StripeShape, StripeSlice};
 
 use crate::bounds::Bounds;
 use crate::container::Container;
@@ -16,11 +17,10 @@ use crate::records::RewritePlan;
 use crate::records::{MergeProgress, SwapPart, SwapTarget};
 use crate::stripe::ExtentRef;
 use crate::update::verify_extent;
-use crate::waste::clamp_data_count;
+use crate::waste::{clamp_data_count, has_large_fragments};
 
 /// Upper bound of the parts in one plan, which bounds the size of its log entry and the time to apply it.
 pub const PART_COUNT_MAX: usize = 2048;
-
 pub fn get_payload_bytes_max(data_count: u8) -> u64 {
     u64::from(clamp_data_count(data_count)) * u64::from(FRAGMENT_BYTES_MAX)
 }
@@ -56,7 +56,9 @@ impl Container {
     pub fn has_rewrite_work(&self) -> bool {
         // Until the sweeps end, a plan could copy bytes that are about to be dropped.
         self.sweeps.is_empty()
-            && (self.find_due_merge_pass().is_some() || self.can_reduce_waste(self.retention.horizon))
+            && (self.find_due_merge_pass().is_some()
+                || self.can_reduce_waste(self.retention.horizon)
+                || self.find_narrow_stripe().is_some())
     }
 
     /// Returns whether no write is above `horizon`.
@@ -84,8 +86,28 @@ impl Container {
             let (pieces, progress) = self.select_merge_pieces(chunk_slot, pass, input.payload_bytes_max);
             return self.build_plan(container, pieces, Some(progress)).map(Some);
         }
+        if !self.can_reduce_waste(horizon)
+            && let Some((id, shape)) = self.find_narrow_stripe()
+        {
+            return self.plan_widening(container, id, shape);
+        }
         let _ = self.iter_candidates(horizon).try_for_each(|slot| self.select_stripe(slot, &mut input));
         self.build_plan(container, input.parts, None).map(Some)
+    }
+
+    /// Those in the table come first, so that a value that has left the archive can return to it.
+    fn find_narrow_stripe(&self) -> Option<(StripeId, StripeShape)> {
+        match self.stripes.waste.find_narrow_value(Epoch::ZERO).filter(|&(epoch, _)| epoch <= self.retention.horizon) {
+            Some((_, slot)) => Some(self.stripes.get_stripe(slot)).map(|stripe| (stripe.id, stripe.get_shape())),
+            None => self.archive.find_narrow_stripe(&self.stripes.waste).map(|(_, stripe)| (stripe.id, stripe.shape)),
+        }
+    }
+
+    fn plan_widening(&self, container: ContainerId, id: StripeId, shape: StripeShape) -> Result<Option<RewritePlan>> {
+        let plan = self.plan_stripe_rewrite(container, id, self.stripes.waste.get_data_count_max())?;
+        // A small stripe that stays narrow is not archived again, and is combined with others instead.
+        let data_count_min = if has_large_fragments(shape) { shape.data_count + 1 } else { 0 };
+        Ok(plan.map(|plan| RewritePlan { data_count_min, ..plan }))
     }
 
     pub fn plan_stripe_rewrite(
@@ -146,6 +168,7 @@ impl Container {
             inline_runs: Vec::new(),
             targets: Vec::new(),
             progress,
+            data_count_min: 0,
         };
         let mut parts_by_chunk = BTreeMap::<_, Vec<ExtentPiece>>::new();
         for part in parts {

@@ -122,6 +122,8 @@ impl Container {
         if versions.is_empty() {
             return;
         }
+        let [old, new] = [source.slot, slot].map(|slot| self.stripes.get_stripe(slot).get_shape());
+        self.widened_count += u64::from(new.payload_bytes == old.payload_bytes && new.data_count > old.data_count);
         let extent = self.stripes.add_extent(slot, target);
         for mut version in versions {
             if let Some(StoredValue { data: StoredData::Striped(slices), .. }) = &mut version.value

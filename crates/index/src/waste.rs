@@ -6,18 +6,20 @@
 //! better tier only if rewriting all worse ones would not be enough. While the container is being written, only the
 //! worst tier is rewritten, because the next writes would make part of any other copy useless.
 //!
-//! Inline stripes are rewritten before all others and whatever the budget, because they take index memory.
+//! Inline stripes are rewritten before all others and whatever the budget, because they take index memory. Large
+//! narrow stripes of one value are widened whatever the budget too, and one at a time, because only then can they be archived.
 //!
 //! At rest a 16+2 container therefore stores at most 1.125 * (1 + 1/32 + 1/20) = 1.22 bytes per live byte. Archived
-//! stripes earn budget but are never candidates: they had no dead bytes and needed no widening when they were archived.
+//! stripes earn budget but are in no tier: they have no dead bytes. If the width grows, they are widened last, while their
+//! own excess is above the budget.
 
 use std::collections::BTreeSet;
 
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, PARITY_FRAGMENT_COUNT};
+use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, FRAGMENT_BYTES_MAX, PARITY_FRAGMENT_COUNT, StripeShape};
 use serde::{Deserialize, Serialize};
 
 use crate::rewrite::is_full_rewrite;
-use crate::stripe::{Origin, Stripe};
+use crate::stripe::{Origin, Stripe, compute_stored_bytes};
 
 /// A stripe is in the first tier for which its excess is above its ideal size divided by this, or in none.
 const TIER_DIVISORS: [u64; 3] = [1, 4, 32];
@@ -42,6 +44,8 @@ pub struct WasteTracker {
     #[serde(skip)]
     inline_tier: Tier,
     #[serde(skip)]
+    narrow_value_tier: Tier,
+    #[serde(skip)]
     pub live_bytes: u64,
     #[serde(skip)]
     pub stored_bytes: u64,
@@ -57,6 +61,11 @@ pub fn clamp_data_count(data_count: u8) -> u8 {
     data_count.clamp(1, DATA_FRAGMENT_COUNT_MAX as u8)
 }
 
+/// Returns whether only the count of members, and not its payload, can have limited the width of a stripe with `shape`.
+pub fn has_large_fragments(shape: StripeShape) -> bool {
+    shape.payload_bytes >= FRAGMENT_BYTES_MAX / 4 * u32::from(shape.data_count)
+}
+
 fn is_intact_full_rewrite(stripe: &Stripe) -> bool {
     stripe.origin == Origin::FullRewrite && stripe.live_bytes == stripe.payload_bytes
 }
@@ -67,6 +76,7 @@ impl WasteTracker {
             data_count_max: clamp_data_count(data_count_max),
             tiers: Default::default(),
             inline_tier: Tier::default(),
+            narrow_value_tier: Tier::default(),
             live_bytes: 0,
             stored_bytes: 0,
         }
@@ -115,9 +125,27 @@ impl WasteTracker {
         stripe.data_count < self.data_count_max && !is_intact_full_rewrite(stripe) && self.find_tier(stripe).is_some()
     }
 
+    /// Returns whether a stripe with `shape` is below the full width, and in a tier even without dead bytes.
+    pub fn is_narrow(&self, shape: StripeShape) -> bool {
+        shape.data_count < self.data_count_max && self.find_shape_tier(shape, shape.payload_bytes).is_some()
+    }
+
+    /// Returns the epoch and slot of the first stripe, from `first_epoch` on, that is widened alone.
+    pub fn find_narrow_value(&self, first_epoch: Epoch) -> Option<(Epoch, u32)> {
+        self.narrow_value_tier.stripes.range((first_epoch, 0)..).next().copied()
+    }
+
+    /// Returns whether stripes with these sums exceed the budget that they earn.
+    pub fn exceeds_budget(&self, live_bytes: u64, stored_bytes: u64) -> bool {
+        stored_bytes > self.get_ideal_bytes(live_bytes) + self.get_budget_bytes(live_bytes)
+    }
+
+    fn get_budget_bytes(&self, live_bytes: u64) -> u64 {
+        (self.get_ideal_bytes(live_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN)
+    }
+
     fn iter_active_tiers(&self, is_at_rest: bool, archived_bytes: u64) -> impl Iterator<Item = &Tier> {
-        let budget_bytes =
-            (self.get_ideal_bytes(self.live_bytes + archived_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN);
+        let budget_bytes = self.get_budget_bytes(self.live_bytes + archived_bytes);
         let sum_excess = |first: usize| self.tiers[first..].iter().map(|tier| tier.excess_bytes).sum::<u64>();
         let tier_count = if is_at_rest { self.tiers.len() } else { 1 };
         let indexes = (0..tier_count).take_while(move |&index| sum_excess(index) > budget_bytes);
@@ -136,6 +164,11 @@ impl WasteTracker {
         if stripe.origin == Origin::InlineCommit {
             return Some((&mut self.inline_tier, 0));
         }
+        let is_one_value =
+            matches!(&stripe.extents[..], [extent] if extent.is_value) && stripe.live_bytes == stripe.payload_bytes;
+        if is_one_value && has_large_fragments(stripe.get_shape()) && self.is_narrow(stripe.get_shape()) {
+            return Some((&mut self.narrow_value_tier, 0));
+        }
         // The width may have grown since the rewrite.
         let is_final = stripe.data_count >= self.data_count_max
             || is_full_rewrite(stripe.payload_bytes, stripe.extents.len(), self.data_count_max);
@@ -147,9 +180,13 @@ impl WasteTracker {
 
     /// Returns the index of the tier of a stripe with fragments, and its excess.
     fn find_tier(&self, stripe: &Stripe) -> Option<(usize, u64)> {
-        let ideal_bytes = self.get_ideal_bytes(stripe.live_bytes.into());
-        let overhead_bytes = FRAGMENT_OVERHEAD_BYTES * stripe.get_shape().get_width() as u64;
-        let excess_bytes = (stripe.get_stored_bytes() + overhead_bytes).saturating_sub(ideal_bytes);
+        self.find_shape_tier(stripe.get_shape(), stripe.live_bytes)
+    }
+
+    fn find_shape_tier(&self, shape: StripeShape, live_bytes: u32) -> Option<(usize, u64)> {
+        let ideal_bytes = self.get_ideal_bytes(live_bytes.into());
+        let overhead_bytes = FRAGMENT_OVERHEAD_BYTES * shape.get_width() as u64;
+        let excess_bytes = (compute_stored_bytes(shape) + overhead_bytes).saturating_sub(ideal_bytes);
         let index = TIER_DIVISORS.iter().position(|divisor| excess_bytes * divisor > ideal_bytes)?;
         Some((index, excess_bytes))
     }

@@ -334,3 +334,42 @@ fn a_scan_ends_although_values_leave_the_archive_before_every_page() {
     }
     assert!((3..20).contains(&page_count), "page_count={page_count}");
 }
+
+#[test]
+fn narrow_values_are_widened_and_archived_after_the_width_grows() {
+    for is_archived_early in [true, false] {
+        let (mut driver, mut cursor) = (Driver { last_sequence: 100, ..Driver::default() }, ArchiveCursor::default());
+        for sequence in 0..100 {
+            let mut stripe = make_stripe(sequence, 256 * KIB);
+            stripe.shape.data_count = 1;
+            stripe.receipts.truncate(3);
+            let key = ValueKey { object: OBJECT, dkey: "a".into(), akey: sequence.to_string().into() };
+            let data =
+                ValueData::Striped(vec![StripeSlice { stripe: stripe.id, range: Span::from_bounds(0, 256 * KIB) }]);
+            let writes = vec![vec![Mutation::PutValue { key, value: Value { data, checksum: 0 } }]];
+            driver.commit(&make_update(CommitPart { group: GroupId(0), stripes: vec![stripe], writes }));
+        }
+        let pin = driver.last_epoch;
+        let horizon = driver.commit(&make_metadata_update(vec![Mutation::PunchObject(OBJECT)]));
+        driver.set_retention(horizon, &[pin]);
+        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 1) {
+            driver.index.apply_retention(&step);
+        }
+        let mut archive_values = |index: &mut GroupIndex| {
+            while let Some(step) = index.plan_archiving(CONTAINER, &mut cursor) {
+                index.apply_archiving(&step);
+            }
+        };
+        if is_archived_early {
+            archive_values(&mut driver.index);
+            assert_eq!(driver.index.count_entries(), 0);
+        }
+        while driver.run_aggregation_step(&mut AggregationTotals::default()) {
+            archive_values(&mut driver.index);
+        }
+        let usage = driver.get_usage();
+        assert_eq!((usage.live_bytes, usage.pending_aggregation_epoch), (25 << 20, None));
+        assert!(usage.stored_bytes < usage.live_bytes * 122 / 100, "{usage:?}");
+        assert_eq!(driver.index.count_entries(), 0);
+    }
+}
