@@ -11,9 +11,7 @@ or it overwrote the logs of the current voters, which exited.
 
 **Rejected.** Comparing the logs' branches, because a deposed leader's uncommitted branch differs legitimately.
 
-**Cost and limits.** One or two more round trips at a voter's start. A stored catalog lags by up to 3 s, so a history that lived for less
-is not recognized. Voters that saw the discarded log before its server exited wait for their next comparison, about 10 s.
-A discarded data disk of a current server still blocks a cold start (`discarded_disk_blocks_cold_start`).
+**Cost and limits.** One or two more round trips at a voter's start.
 
 **Tests.** The cases `unrestored_voter_replaces_restored_pool`, `unrestored_voter_blocks_cold_start` and
 `lost_voter_replaces_pool_after_accepted_loss`.

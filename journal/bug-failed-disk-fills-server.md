@@ -16,8 +16,7 @@ pass visits every stripe.
 operator to undo. Reacting to fullness alone, which would narrow the stripes of a pool that fills evenly.
 
 **Cost and limits.** Damaged stripes of any slow server become narrower in a pool of up to 18. A rebuild that cannot
-store anything reads all of its stripes in each pass. The bound on slow servers applies (one below 10 servers), so a
-further server in this condition still refuses writes until it is drained or its disk is replaced.
+store anything reads all of its stripes in each pass.
 
 **Tests.** Cases failed_disk_stops_all_writes, full_server_blocks_rebuild_of_other and
 failed_repairs_starve_later_stripes. `a_slow_server_gets_no_repaired_fragment`.

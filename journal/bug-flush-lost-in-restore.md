@@ -11,8 +11,13 @@ that it had flushed in between read as the fill value.
 
 **Rejected.** A handle that reads its previous record at each flush and commit. It costs a read, and detects only clients that are refused anyway.
 
-**Still open.** If only ranks that have since exited used the discarded history, neither the pool nor a running process has evidence of
-them. The state equals that after a plain restart without those ranks, so only `writer_count` or the coverage check can refuse the commit.
-The alternative would fail every exported attempt that spans a restart of all servers.
+**Ranks that have exited.** If only they used the discarded history, the contents of the disks equal those after a plain restart. So each process writes
+a *run marker* that contains its own creation time, which no copy retains (`pool/src/run_marker.rs`). If most voters start from copies, and no
+other has as long a log, their leader marks its branch, and handshakes report it. A commit fails if that happened since its beginning.
+Refusing all earlier clients would stop idle ones needlessly. Failing every exported attempt
+that spans a restart of all servers was rejected, because that is a tolerated fault.
 
-**Tests.** The case `restored_pool_commits_attempt_without_puts`. `restored_pool_drops_finished_rank_flush` shows what is open.
+**Cost and limits.** Two syncs after a start. Open attempts also fail after all directories were copied to new disks. A rollback of whole block devices leaves no
+evidence at all, so only `writer_count` or the coverage check can refuse such a commit.
+
+**Tests.** The cases `restored_pool_commits_attempt_without_puts` and `restored_pool_drops_finished_rank_flush`.

@@ -13,7 +13,7 @@ position went back, so a failover now resets the position in the usage table.
 
 **No complete fix exists** without a fifth synchronous copy of every write: two old logs equal those after a power loss from which two
 servers never return, and that group must serve. A fifth copy only moves the limit. Disks that lack only the writes since the last
-report and the last snapshot stay undetected: 2 s, or 20 ms per server.
+report and the last snapshot stay undetected: 2 s, or 20 ms per server. `old_disks_lack_unreported_write` shows it.
 
 **Cost.** One Raft entry per interval for each target whose groups are written, and one lookup per target at a restart.
 

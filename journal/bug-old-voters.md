@@ -24,12 +24,12 @@ index, which a deposed leader's uncommitted entries also reach, and a failed sto
 
 **No fix exists** if all that answer have the same old state: two old disks from before two others failed, in a pool of five. Their
 disks equal those after a power loss from which the fifth never returns, and that pool must start. The fifth exits when it returns.
-The same holds for one marked voter, two old disks and two missing voters.
+The same holds for one marked voter, two old disks and two missing voters. `old_quorum_serves_old_catalog` shows it.
 
 **Cost.** A snapshot, checkpoint or failover waits for the slowest of five voters instead of the third, and up to 2 s once for a silent
 one. A slow voter is therefore replaced. Each server rewrites its catalog up to 3 s after such a change. Not measured.
-A pool of five that is stopped one server after another marks the first two, and needs the other three to start
-(`sequential_stop_needs_last_server`). The four disks that answer equal those of `old_voters_lose_container`, where a start loses data.
+A pool of five whose servers crash one after another marks the first two, and needs the other three to start.
+A [clean stop](bug-sequential-stop.md) does not.
 
 **Tests.** `nodes: old_state::`, `pool_service_files_that_are_older_than_the_indexes_need_consent`, and the cases `old_voters_lose_container`, `one_old_disk_revives_replaced_voters`,
 `deposed_leader_log_revives_old_voters`, `recover_accepts_deposed_leader_log`, `stale_voter_converts_minority`,

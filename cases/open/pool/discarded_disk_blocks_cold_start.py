@@ -9,7 +9,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from operator_support import IS_CONTROL, ServerProcesses
-from support import assert_true, run_case
+from support import assert_true, run_case, wait_until
 
 ARRAY_COUNT = 16
 
@@ -19,7 +19,7 @@ def put_arrays(pool, text, container="run"):
         pool.run_command("put", f"{container}/array-{index}", "-", input=text)
 
 
-def check_behaviour(pool):
+def check_behaviour(pool, discarded_restart_count=0):
     servers = ServerProcesses(pool)
     pool.run_command("container", "create", "run", "--history-window", "1h")
     put_arrays(pool, "backup")
@@ -33,6 +33,9 @@ def check_behaviour(pool):
     for _ in range(4):
         put_arrays(pool, "discarded")
     pool.stop_servers()
+    for _ in range(discarded_restart_count):
+        pool.start_servers()
+        pool.stop_servers()
 
     for directory in pool.list_data_directories():
         shutil.rmtree(directory)
@@ -45,7 +48,11 @@ def check_behaviour(pool):
     if IS_CONTROL:
         shutil.rmtree(servers.get_server_directory(0) / "added")
     servers.update_configuration(0, directories=["data", "added"])
-    servers.start_servers(range(pool.server_count))
+    # Otherwise the voters can start before this server answers.
+    start_count = servers.read_log(0).count("listening")
+    servers.start_servers([0])
+    wait_until(lambda: servers.read_log(0).count("listening") > start_count, 30)
+    servers.start_servers(range(1, pool.server_count))
     result = pool.run_command("wait", "--timeout", 45, check=False)
     cause = servers.read_log(1).rpartition("cause=")[2][:170].strip()
     assert_true(

@@ -161,6 +161,7 @@ impl Run {
             attempt,
             access: overlapping_access,
             creation_epoch,
+            restored_version: self.get_container().get_pool().get_session().get_restored_version(),
             writer_count: 1.into(),
             inherited_arrays,
             history: SharedHistory::default(),

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
-use epochstore_protocol::RunMarker;
+use epochstore_protocol::{CatalogVersion, RunMarker};
 use futures::{FutureExt, TryFutureExt};
 use tokio::sync::OwnedRwLockReadGuard;
 
@@ -35,6 +35,8 @@ pub(crate) struct Ownership {
     pub(crate) access: IncrementalAccess,
     /// The epoch of the attempt's first record.
     pub(crate) creation_epoch: Epoch,
+    /// That of the pool's last restored backup at the beginning.
+    pub(crate) restored_version: Option<CatalogVersion>,
     /// The least count of writers that must flush, this process included.
     pub(crate) writer_count: AtomicU32,
     pub(crate) inherited_arrays: ArraySources,
@@ -134,6 +136,7 @@ impl Ownership {
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let (states, block_dkeys) =
             self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
+        self.verify_no_restoration()?;
         let unfinished_cause = verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let stored = Box::pin(self.store_manifest(states)).await?;
         let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
@@ -179,6 +182,17 @@ impl Ownership {
         let (attempt, snapshot) = self.run.load_checkpoints().await.ok()?.pop_last()?;
         let checkpoint = CheckpointReader::new(self.run.get_container(), attempt, snapshot);
         Some(checkpoint.load_manifest().await.ok()??.index.manifest.clone())
+    }
+
+    /// A backup has no trace of the ranks that flushed after it.
+    fn verify_no_restoration(&self) -> Result<()> {
+        if self.run.get_container().get_pool().get_session().get_restored_version() <= self.restored_version {
+            return Ok(());
+        }
+        Err(Error::ConditionFailed(format!(
+            "step {} cannot commit: the pool was restored from a copy since the attempt began",
+            self.attempt.step
+        )))
     }
 
     async fn verify_intact(&self) -> Result<()> {

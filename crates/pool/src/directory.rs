@@ -17,11 +17,13 @@ use crate::files::{
     PROBE_FILE_NAME, convert_io_error, encode_file, get_spare_path, is_out_of_space, probe_directory, read_records,
     remove_file, replace_file, run_in_background, sync_parent,
 };
+use crate::run_marker::MARKER_FILE_NAME;
 
 const MOVE_COUNT_FILE_NAME: &str = "move-count";
 /// The files of a node, each of which can have a spare. Other entries are never read, copied or deleted. `identity` is
 /// last, because a start prefers a directory that has it.
-const FILE_NAMES: &[&str] = &["raft-log", "disk-probe", PROBE_FILE_NAME, MOVE_COUNT_FILE_NAME, "identity"];
+const FILE_NAMES: &[&str] =
+    &["raft-log", "disk-probe", PROBE_FILE_NAME, MOVE_COUNT_FILE_NAME, MARKER_FILE_NAME, "identity"];
 
 #[derive(Clone)]
 pub(crate) struct DirectoryLocation {
@@ -83,10 +85,17 @@ impl NodeDirectory {
         }
     }
 
-    /// Continues in an emptied `path` that has the `files`, given by name. A voter's log follows by itself.
+    /// Continues in an emptied `path` that has the `files`, given by name. A voter's log follows by itself. Returns
+    /// false, and stays in the current directory, unless `are_files_current` once they are durable.
     ///
     /// A call has no effect if a later one has started, because its caller has given up on a hung device.
-    pub async fn move_files(&self, path: &Path, directory_id: u64, files: Vec<(&'static str, Vec<u8>)>) -> Result<()> {
+    pub async fn move_files(
+        &self,
+        path: &Path,
+        directory_id: u64,
+        files: Vec<(&'static str, Vec<u8>)>,
+        are_files_current: impl FnOnce() -> bool,
+    ) -> Result<bool> {
         let (directory, move_count) = (self.clone(), self.last_move_count.fetch_add(1, Ordering::Relaxed) + 1);
         let write_files = move |path: &Path| {
             remove_node_files(path)?;
@@ -99,10 +108,13 @@ impl NodeDirectory {
             move |path: &Path, error: &io::Error| !is_out_of_space(error) && directory.detect_device_failure(path);
         run_in_background(path, move |path| write_files(path).inspect_err(|error| _ = detect_failure(path, error)))
             .await?;
+        if !are_files_current() {
+            return Ok(false);
+        }
         if self.last_move_count.load(Ordering::Relaxed) == move_count {
             self.location.send_replace(DirectoryLocation { path: path.to_owned(), directory_id });
         }
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -146,7 +158,8 @@ pub fn copy_node_files(source: &Path, destination: &Path) -> io::Result<()> {
     remove_node_files(destination)?;
     create_directory(destination)?;
     sync_parent(destination)?;
-    FILE_NAMES.iter().try_for_each(|name| match fs::read(source.join(name)) {
+    // A copied marker would mean that a backup was restored.
+    FILE_NAMES.iter().filter(|&&name| name != MARKER_FILE_NAME).try_for_each(|name| match fs::read(source.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         contents => replace_file(&destination.join(name), &contents?, 0).map(drop),
     })

@@ -5,11 +5,13 @@
 //! `Format`, or compares it with the existing pool, and adds voters until there are five. Each step can be
 //! repeated after a crash.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, NewServer, PoolReply, PoolRequest, Result, ServerId};
+use epochstore_protocol::{Error, MapVersion, NewServer, PoolReply, PoolRequest, Result, ServerId};
 use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 
 use crate::datagram::{Body, send_datagram};
 use crate::leader_call::call_leader;
@@ -28,6 +30,19 @@ pub struct StoredData {
     pub lineage: Option<u64>,
     /// Why they may hold the data of a pool. The server then takes part in no new one.
     pub format_obstacle: Option<String>,
+    /// The distinct histories in which they were last used.
+    pub histories: BTreeSet<DirectoryHistory>,
+}
+
+/// The map of a server's last registration with one data directory.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DirectoryHistory {
+    /// Its version.
+    pub map_version: MapVersion,
+    /// The branch of the pool's history that has issued it.
+    pub map_branch: u64,
+    /// The last branches of that history, oldest first: the map version before each, and its id.
+    pub ancestors: Vec<(MapVersion, u64)>,
 }
 
 pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group_count: u16) -> Result<PoolReply> {

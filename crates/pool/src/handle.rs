@@ -19,7 +19,7 @@ use crate::directory::{NodeDirectory, read_move_count};
 use crate::node::Node;
 use crate::raft::{LOG_FILE_NAME, Voter};
 use crate::speed::{SpeedSource, monitor_speed};
-use crate::{Caller, StoredData, forwarding, registration};
+use crate::{Caller, DirectoryHistory, StoredData, forwarding, registration, run_marker};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
 /// Each hung device can keep three.
@@ -27,6 +27,8 @@ const BLOCKING_THREAD_COUNT_MAX: usize = 64;
 const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
 /// How long a stopping node waits for a file write.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a hung device can delay a clean stop.
+const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The parameters of a [`PoolNode`].
 pub struct PoolNodeOptions {
@@ -142,10 +144,14 @@ impl PoolNode {
         self.node.view.get_state().publication.stamp.lineage
     }
 
-    /// Returns the version of the current map, and the branch of the pool's history that has issued it.
-    pub fn get_map_origin(&self) -> (MapVersion, u64) {
-        let known = self.node.view.get_state().publication.get_branched_versions();
-        (known.versions.map, known.map_branch)
+    /// Returns the origin of the current map, with the last `branch_count` branches of the pool's history.
+    pub fn get_map_origin(&self, branch_count: usize) -> DirectoryHistory {
+        let publication = &self.node.view.get_state().publication;
+        DirectoryHistory {
+            map_version: publication.get_versions().map,
+            map_branch: publication.origin.map_branch,
+            ancestors: publication.get_history().list_ancestors(branch_count),
+        }
     }
 
     /// Returns whether the current map descends from an earlier result of [`Self::get_map_origin`].
@@ -256,6 +262,19 @@ impl PoolNode {
     /// Waits until the device of `directory` has failed a write. The caller must then move the files, or exit.
     pub async fn wait_for_device_failure(&self, directory: &Path) -> Error {
         self.node.directory.wait_for_device_failure(directory).await
+    }
+
+    /// Records that the process is about to exit on request, which lets the next start of the pool do with fewer voters.
+    pub async fn record_clean_stop(&self) {
+        if self.node.view.get_instance().is_some()
+            && self.node.voter.get_voter().is_some_and(|voter| voter.is_current())
+        {
+            let store = self.run_task(|node| async move {
+                run_marker::store_marker(&node, true).await;
+                Ok(())
+            });
+            let _ = tokio::time::timeout(STOP_RECORD_TIMEOUT, store).await;
+        }
     }
 
     /// Waits for an error after which the process must exit.

@@ -22,6 +22,7 @@ mod node;
 mod raft;
 mod registration;
 mod relay;
+mod run_marker;
 mod speed;
 mod state;
 mod timekeeping;
@@ -30,7 +31,7 @@ mod view;
 
 pub use directory::{copy_node_files, find_foreign_entry, has_node_files, remove_node_files};
 pub use files::probe_directory;
-pub use format::StoredData;
+pub use format::{DirectoryHistory, StoredData};
 pub use handle::{PoolNode, PoolNodeOptions};
 pub use speed::{ServerCounters, SpeedSource};
 pub use state::{Caller, MembershipChange, PoolState};

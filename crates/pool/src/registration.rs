@@ -5,18 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::HEALTHY_DISK_STALL_MAX;
-use epochstore_protocol::{Error, PoolMap, Result, ServerId, ServerInstance, ServerState};
+use epochstore_protocol::{Error, Incarnation, PoolMap, Result, ServerId, ServerInstance, ServerState};
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::sleep;
 
 use crate::PoolNodeOptions;
+use crate::directory::NodeDirectory;
 use crate::files::{encode_file, read_records};
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, Registration};
 use crate::node::Node;
+use crate::raft::follows_recovery;
+use crate::run_marker::maintain_marker;
 use crate::state::StoredCatalog;
 use crate::timekeeping::start_clock;
-use crate::view::{MapStamp, Origin, Publication};
+use crate::view::{MapStamp, Origin, Publication, View, ViewState};
 
 const IDENTITY_FILE_NAME: &str = "identity";
 /// The delay between attempts to register at a pool that does not list this server, or to be readmitted.
@@ -81,19 +84,32 @@ pub(crate) fn load_publication(options: &PoolNodeOptions) -> Result<Publication>
 
 pub(crate) async fn maintain_registration(node: Arc<Node>) -> Result<()> {
     let is_first_start = node.view.get_map().is_none();
-    let instance = register_process(&node).await?;
+    let get_branch = || node.view.get_state().publication.get_history().get_last_branch().id;
+    let stored_branch = get_branch();
+    let process_token = rand::random();
+    let instance = register_process(&node, process_token).await?;
     start_clock(&node).await;
     // A directory has its identity before it has data.
     if is_first_start {
         store_identity(&node).await?;
+    } else if get_branch() != stored_branch
+        && let Err(error) = store_identity(&node).await
+    {
+        // Without the branch, the next start cannot tell a discarded history from a continuation of the stored one.
+        tracing::warn!(%error, "cannot store the pool map");
     }
     node.view.set_instance(instance);
     tracing::info!(server = %instance.server, incarnation = %instance.incarnation, "registered");
-    tokio::try_join!(store_publications(&node), follow_own_entry(&node, instance)).map(drop)
+    tokio::try_join!(
+        store_publications(&node),
+        follow_own_entry(&node, instance),
+        maintain_marker(&node),
+        verify_recovered_history(&node, process_token)
+    )
+    .map(drop)
 }
 
-async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
-    let process_token = rand::random();
+async fn register_process(node: &Arc<Node>, process_token: u64) -> Result<ServerInstance> {
     let mut last_error = None;
     loop {
         let publication = node.view.get_state().publication.clone();
@@ -127,6 +143,30 @@ async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
     }
 }
 
+/// Fails if `pool recover` has lost a change that this process has. Updates reveal that only if their versions are higher.
+async fn verify_recovered_history(node: &Arc<Node>, process_token: u64) -> Result<()> {
+    loop {
+        let registration = node.view.wait_for_state(|ViewState { publication, leader, .. }| {
+            let known_term = publication.origin.get_last_entry()?.leader_id.term;
+            follows_recovery(leader.as_ref()?, known_term)
+                .then(|| Registration {
+                    address: node.get_address().into(),
+                    // It matches no entry, so the request changes nothing.
+                    previous: Incarnation(u32::MAX),
+                    process_token,
+                    known_map: Some((publication.get_versions().map, publication.stamp)),
+                    known_versions: publication.get_branched_versions(),
+                })
+                .filter(|_| leader.as_ref().is_some_and(|leader| leader.lineage == publication.stamp.lineage))
+        });
+        let request = LeaderRequest::Register(registration.await);
+        if let Err(error @ Error::Corrupt(_)) = call_leader::<Option<ServerInstance>>(node, request).await {
+            return Err(error);
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
 pub(crate) async fn store_identity(node: &Node) -> Result<()> {
     node.stored_origin.lock().await.take();
     store_changes(node).await
@@ -146,14 +186,30 @@ pub(crate) async fn store_changes(node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// The identity precedes the voter's log in `path`, so a start never prefers the old directory to a newer log.
+/// A start prefers the directory with the newest map. So the voter's log follows only once `path` has every map that the
+/// old directory may have received meanwhile.
+async fn switch_directory(
+    directory: &NodeDirectory,
+    view: &View,
+    address: &str,
+    path: &Path,
+    directory_id: u64,
+) -> Result<()> {
+    loop {
+        let publication = view.get_state().publication.clone();
+        let version = publication.get_versions().map;
+        let identity = prepare_identity(publication, address);
+        let files = Vec::from_iter(identity.map(|encode_identity| (IDENTITY_FILE_NAME, encode_identity(directory_id))));
+        if directory.move_files(path, directory_id, files, || view.get_versions().map == version).await? {
+            return Ok(());
+        }
+    }
+}
+
 pub(crate) async fn move_files(node: &Node, path: &Path, directory_id: u64) -> Result<()> {
-    let publication = node.view.get_state().publication.clone();
-    let origin = publication.origin;
-    let identity = prepare_identity(publication, node.get_address());
-    let files = Vec::from_iter(identity.map(|encode_identity| (IDENTITY_FILE_NAME, encode_identity(directory_id))));
-    node.directory.move_files(path, directory_id, files).await?;
-    // The old directory may have received a newer map meanwhile. The files have moved even if this store fails.
+    let origin = node.view.get_state().publication.origin;
+    switch_directory(&node.directory, &node.view, node.get_address(), path, directory_id).await?;
+    // The old directory may have received a newer catalog meanwhile. The files have moved even if this store fails.
     let is_outdated = node.view.get_state().publication.origin != origin;
     if is_outdated && let Err(error) = store_identity(node).await {
         tracing::warn!(%error, "cannot store the pool map");
@@ -200,5 +256,47 @@ async fn follow_own_entry(node: &Arc<Node>, instance: ServerInstance) -> Result<
             tracing::debug!(%error, "cannot ask for readmission");
         }
         sleep(RETRY_DELAY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{MapVersion, PoolId, PoolParameters, ServerEntry};
+
+    use super::*;
+    use crate::view::compute_map_digest;
+
+    fn make_publication(version: MapVersion) -> Publication {
+        let (address, fault_domain) = ("host:1".into(), String::new());
+        let entry = ServerEntry {
+            address,
+            fault_domain,
+            state: ServerState::Up,
+            incarnation: Incarnation(1),
+            changed_version: version,
+        };
+        let parameters = PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: 1 };
+        let map = PoolMap { parameters, version, servers: vec![entry] };
+        let stamp = MapStamp { digest: compute_map_digest(&map), ..MapStamp::default() };
+        Publication { map: Some(Arc::new(map)), stamp, ..Publication::default() }
+    }
+
+    #[test]
+    fn a_move_includes_the_map_that_arrives_meanwhile() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, path) = (NodeDirectory::open(&root.path().join("old"), 1).unwrap(), root.path().join("new"));
+        let view = View::new(make_publication(MapVersion(1)));
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        // The first write of the move waits for the only blocking thread, which the update releases.
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || receiver.recv());
+        let update_map = async {
+            view.apply_update(make_publication(MapVersion(2)).compute_update(view.get_versions())).unwrap();
+            drop(sender);
+        };
+        let switch = switch_directory(&directory, &view, "host:1", &path, 2);
+        runtime.block_on(futures::future::join(switch, update_map)).0.unwrap();
+        let identity: Identity = read_records(&directory.get_path().join(IDENTITY_FILE_NAME)).unwrap().remove(0);
+        assert_eq!((identity.directory_id, identity.map.version), (2, MapVersion(2)));
     }
 }

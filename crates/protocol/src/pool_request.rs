@@ -34,6 +34,8 @@ pub struct HistoryStamp {
     pub catalog_version: CatalogVersion,
     /// Drawn at random by the leader that issued the version.
     pub branch: u64,
+    /// The version of the last backup from which the pool has continued.
+    pub restored_version: Option<CatalogVersion>,
 }
 
 /// A server to add to the pool map.

@@ -13,6 +13,7 @@ mod ownership;
 mod pool_directory;
 mod recovery;
 mod replicas;
+mod salvage;
 mod selection;
 mod shortage;
 
@@ -31,6 +32,7 @@ pub(crate) use self::drain::Drain;
 pub(crate) use self::inventory_reports::InventoryReporter;
 pub(crate) use self::ownership::{Ownership, find_common_lineage};
 pub(crate) use self::replicas::{ReplicaMoves, ReplicaStore, locate_host};
+pub(crate) use self::salvage::Salvage;
 pub(crate) use self::selection::TargetSelector;
 use crate::config::{POOL_DIRECTORY_NAME, ServerConfig};
 

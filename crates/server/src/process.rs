@@ -16,7 +16,7 @@ use crate::ServerConfig;
 use crate::coalescing::coalesce_wakeups;
 use crate::data_plane::DataPlane;
 use crate::devices::{
-    Device, Devices, Failure, RecoveredDevices, contains_directory, find_common_lineage, log_failure,
+    Device, Devices, Failure, RecoveredDevices, Salvage, contains_directory, find_common_lineage, log_failure,
 };
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
@@ -28,7 +28,7 @@ const DATA_THREADS_PER_TARGET: usize = 2;
 
 /// Runs a server on the calling thread until SIGTERM, SIGINT or a failure that it cannot survive.
 ///
-/// Everything acknowledged is already durable, so there is no shutdown sequence. A panic on any thread aborts the
+/// Everything acknowledged is already durable, so a stop flushes nothing. A panic on any thread aborts the
 /// process: peers then treat it as a crash, rather than waiting for a task that no longer exists.
 pub fn run_server(config: ServerConfig) -> Result<()> {
     config.validate()?;
@@ -67,7 +67,13 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
 /// A failure names a device only if it has prevented the start. All devices are then closed again.
 fn run_without_devices(config: &ServerConfig, key: &PoolFile, failed: &[DeviceStatus]) -> Result<(), Failure> {
     let create_options = |device: &Device| create_node_options(config, key, device, Vec::new());
-    let recovered = Devices::open(config, key.credential.claims.pool, failed, create_options)?;
+    let mut salvage = Salvage::new(config, key);
+    let recovered = loop {
+        match Devices::open(config, key.credential.claims.pool, failed, create_options) {
+            Err(failure) if salvage.replace_unreadable_file(&failure.error) => {}
+            result => break result?,
+        }
+    };
     let mut builder = match config.directories.len() {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
@@ -155,12 +161,14 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         Ok(devices.delete_duplicates().await)
     };
     tokio::select! {
-        Err(error) = start_data_plane => Err(error),
-        error = devices.monitor_health(&node) => Err(error.into()),
+        Err(error) = start_data_plane => return Err(error),
+        error = devices.monitor_health(&node) => return Err(error.into()),
         never = devices.move_pool_files(&node, pool_device_index) => match never {},
         never = devices.monitor_space() => match never {},
-        error = node.wait_for_failure() => Err(error.into()),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        error = node.wait_for_failure() => return Err(error.into()),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
     }
+    node.record_clean_stop().await;
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{Epoch, Generation, PoolMap, Result, SharedClock};
+use epochstore_protocol::{CatalogVersion, Epoch, Generation, PoolMap, Result, SharedClock};
 use epochstore_transport::{Connector, Credential, PoolFile, raise_open_file_limit, refresh_address};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -47,6 +47,11 @@ pub(crate) struct Shared {
 }
 
 impl Session {
+    /// Returns a value that has increased by the first reply of a pool that was restored from a backup.
+    pub fn get_restored_version(&self) -> Option<CatalogVersion> {
+        self.shared.control_connector.get_history_stamp()?.restored_version
+    }
+
     /// Fetches the pool map from one of the seeds in `pool_file`. Other servers are dialled on first use, and each
     /// needs a file descriptor, so this raises the process's soft limit of open files.
     pub async fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {

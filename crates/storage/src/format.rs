@@ -81,6 +81,8 @@ pub struct DirectoryOwner {
     pub map_version: MapVersion,
     /// Tells that map from one with the same version that a restored pool has issued.
     pub map_branch: u64,
+    /// The last branches of the pool's history: the map version before each, and its id. At most 200 fit.
+    pub ancestors: Vec<(MapVersion, u64)>,
     /// The server's address in the pool map, which has at most 255 bytes.
     pub address: String,
 }
@@ -238,6 +240,11 @@ impl Superblock {
                 body.put_u64_le(owner.map_version.0);
                 body.put_u64_le(owner.map_branch);
                 body.put_slice(owner.address.as_bytes());
+                body.put_u8(0);
+                for &(map_version, branch) in &owner.ancestors {
+                    body.put_u64_le(map_version.0);
+                    body.put_u64_le(branch);
+                }
             }
         })
     }
@@ -253,12 +260,16 @@ impl Superblock {
         let identity = Identity::decode(&mut body)?;
         let watermark = LogPosition { generation: decode_generation(&mut body)?, offset: body.try_get_u32_le().ok()? };
         let owner = match body.try_get_u64_le() {
-            Ok(pool_lineage) => Some(DirectoryOwner {
-                pool_lineage,
-                map_version: MapVersion(body.try_get_u64_le().ok()?),
-                map_branch: body.try_get_u64_le().ok()?,
-                address: str::from_utf8(body).ok()?.to_owned(),
-            }),
+            Ok(pool_lineage) => {
+                let decode_origin =
+                    |input: &mut &[u8]| Some((MapVersion(input.try_get_u64_le().ok()?), input.try_get_u64_le().ok()?));
+                let (map_version, map_branch) = decode_origin(&mut body)?;
+                let mut fields = body.splitn(2, |&byte| byte == 0);
+                let address = str::from_utf8(fields.next()?).ok()?.to_owned();
+                let mut rest = fields.next().unwrap_or_default();
+                let ancestors = std::iter::from_fn(|| decode_origin(&mut rest)).collect();
+                Some(DirectoryOwner { pool_lineage, map_version, map_branch, ancestors, address })
+            }
             Err(_) => None,
         };
         Some(Self { identity, watermark, owner })

@@ -103,7 +103,7 @@ impl SuperblockFile {
     }
 
     /// Records that the log is durable up to `watermark`. An update that a crash loses leaves a lower bound, and
-    /// a copy fits in one sector.
+    /// it changes only the first sector of a copy.
     pub fn advance_watermark(&mut self, disk: &Disk, watermark: LogPosition) -> Result<()> {
         if watermark <= self.superblock.watermark {
             return Ok(());

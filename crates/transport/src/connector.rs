@@ -113,6 +113,11 @@ impl Connector {
         Self::with_history(credential, Arc::default())
     }
 
+    /// Returns the newest state of the pool that a server has reported in a handshake.
+    pub fn get_history_stamp(&self) -> Option<HistoryStamp> {
+        *self.0.dialer.history.lock()
+    }
+
     /// Returns a connector with connections of its own. Both refuse a pool that lacks the history that either has seen.
     pub fn create_sibling(&self) -> Self {
         Self::with_history(self.0.dialer.credential.clone(), self.0.dialer.history.clone())

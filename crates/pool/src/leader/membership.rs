@@ -112,7 +112,8 @@ impl Leader {
                 MembershipChange::Register { previous, .. } => drop(registered.insert(previous.server)),
                 MembershipChange::MarkDown(_)
                 | MembershipChange::MarkDownWithinFraction(_)
-                | MembershipChange::SetSpeed(..) => has_failure = true,
+                | MembershipChange::SetSpeed(..)
+                | MembershipChange::MarkFull(..) => has_failure = true,
                 MembershipChange::Readmit(_) | MembershipChange::DeferLeadership(_) => {}
             }
             batch.push(queued);

@@ -69,15 +69,17 @@ impl Leader {
     /// Returns the leader, and the queue to pass to `run_background_tasks`.
     pub fn new(
         leadership: (u64, VoterId),
+        branch: BranchId,
         raft: Raft,
         machine: StateMachine,
         health: Arc<PeerHealth>,
         clock: SharedClock,
     ) -> (Arc<Self>, mpsc::Receiver<membership::QueuedChange>) {
+        assert_ne!(branch, UNKNOWN_BRANCH);
         let (changes, receiver) = mpsc::channel(QUEUED_CHANGE_COUNT_MAX);
         let leader = Self {
             leadership,
-            branch: rand::random_range(UNKNOWN_BRANCH + 1..=BranchId::MAX),
+            branch,
             raft,
             machine,
             health,

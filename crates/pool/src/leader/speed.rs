@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
-use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance, ServerState};
+use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance, ServerState, SlowCause};
 
 use super::Leader;
 use super::redundancy::fetch_group_statuses;
@@ -39,7 +39,7 @@ impl Leader {
         node: &Node,
         server: ServerId,
         changed_version: MapVersion,
-        is_slow: bool,
+        cause: Option<SlowCause>,
     ) {
         // A change stops groups until they have reached the pool service and their clients have the new map. Under
         // congestion, that can take longer than a client's timeout.
@@ -48,7 +48,7 @@ impl Leader {
         }
         let Ok(_exclusive) = self.speed_lock.try_lock() else { return };
         if let Err(error) =
-            run_with_timeout(LEADER_TIMEOUT, self.change_speed(node, server, changed_version, is_slow)).await
+            run_with_timeout(LEADER_TIMEOUT, self.change_speed(node, server, changed_version, cause)).await
         {
             tracing::debug!(%server, %error, "cannot change the speed of a server");
         }
@@ -59,13 +59,14 @@ impl Leader {
         node: &Node,
         server: ServerId,
         changed_version: MapVersion,
-        is_slow: bool,
+        cause: Option<SlowCause>,
     ) -> Result<()> {
+        let (is_slow, is_full) = (cause.is_some(), cause == Some(SlowCause::AvailableSpace));
         let map = self.get_map()?;
         let entry =
             map.get_server(server).filter(|entry| entry.changed_version == changed_version && entry.state.is_up());
         let Some(entry) =
-            entry.filter(|entry| !is_slow || entry.state.is_slow() || is_another_slow_server_allowed(&map))
+            entry.filter(|entry| !is_slow || is_full || entry.state.is_slow() || is_another_slow_server_allowed(&map))
         else {
             return Ok(());
         };
@@ -80,7 +81,8 @@ impl Leader {
         }
         tracing::warn!(%server, ?state, "changing the speed of a server");
         let instance = ServerInstance { server, incarnation: entry.incarnation };
-        self.change_membership(MembershipChange::SetSpeed(instance, state)).await
+        let create_change = if is_full { MembershipChange::MarkFull } else { MembershipChange::SetSpeed };
+        self.change_membership(create_change(instance, state)).await
     }
 }
 

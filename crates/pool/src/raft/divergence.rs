@@ -23,17 +23,21 @@ impl HistoryComparisons {
         Self([(own_id, true)].into())
     }
 
-    /// Returns whether a majority is known to have this voter's history. Fails if a majority has another.
-    pub async fn verify_history(&mut self, node: &Node, membership: &Membership, answers: &Answers) -> Result<bool> {
-        if !self.has_quorum(membership, true) {
-            let peers = answers.iter().filter(|(id, status)| status.is_some() && !self.0.contains_key(id));
-            let peers = peers.filter_map(|(id, _)| Some((*id, membership.get_node(id)?.address.clone())));
-            let calls = Vec::from_iter(peers)
-                .into_iter()
-                .map(|(id, address)| async move { Some((id, has_same_history(node, &address).await.ok()?)) });
-            self.0.extend(join_all(calls).await.into_iter().flatten());
-        }
-        if self.has_quorum(membership, false) {
+    /// Removes the voters that are not known to have this one's history, so that neither their logs nor their memberships
+    /// count. Fails if a majority has another history.
+    pub async fn remove_diverged_answers(
+        &mut self,
+        node: &Node,
+        membership: &Membership,
+        answers: &mut Answers,
+    ) -> Result<()> {
+        let peers = answers.iter().filter(|(id, status)| status.is_some() && !self.0.contains_key(id));
+        let peers = peers.filter_map(|(id, _)| Some((*id, membership.get_node(id)?.address.clone())));
+        let calls = Vec::from_iter(peers)
+            .into_iter()
+            .map(|(id, address)| async move { Some((id, has_same_history(node, &address).await.ok()?)) });
+        self.0.extend(join_all(calls).await.into_iter().flatten());
+        if is_quorum(membership, |id| self.0.get(&id) == Some(&false)) {
             return Err(Error::Corrupt(format!(
                 "this server has catalog_version={}, which the pool service of most voters has not issued; they continue \
                  from a backup or an accepted loss: restore their disks, or erase this server's directories",
@@ -42,11 +46,8 @@ impl HistoryComparisons {
         }
         // The operator may still restore a diverged voter.
         self.0.retain(|_, is_same| *is_same);
-        Ok(self.has_quorum(membership, true))
-    }
-
-    fn has_quorum(&self, membership: &Membership, is_same: bool) -> bool {
-        is_quorum(membership, |id| self.0.get(&id) == Some(&is_same))
+        answers.retain(|id, status| status.is_none() || self.0.contains_key(id));
+        Ok(())
     }
 }
 

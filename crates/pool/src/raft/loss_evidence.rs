@@ -44,7 +44,7 @@ impl ReplicaBounds {
         replicas.iter().map(get_bounds).fold(Self::default(), Self::merge_bounds)
     }
 
-    pub fn merge_bounds(self, other: Self) -> Self {
+    fn merge_bounds(self, other: Self) -> Self {
         Self {
             map_version: self.map_version.max(other.map_version),
             last_container: self.last_container.max(other.last_container),

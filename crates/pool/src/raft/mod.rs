@@ -29,7 +29,7 @@ pub(crate) use log_file::LOG_FILE_NAME;
 pub(crate) use log_store::read_membership;
 pub(crate) use loss_evidence::describe_stored_state;
 pub(crate) use network::{PeerHealth, VoterRequest};
-pub(crate) use quorum_loss::{RecoveryPlan, recover_service};
+pub(crate) use quorum_loss::{RecoveryPlan, follows_recovery, recover_service};
 pub(crate) use state_machine::StateMachine;
 pub(crate) use survey::{Survey, describe_server};
 pub(crate) use voter::{Voter, VoterSlot};

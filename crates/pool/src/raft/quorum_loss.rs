@@ -20,7 +20,7 @@ use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
 use crate::state::{Reconstruction, StoredCatalog};
-use crate::view::{Publication, Versions};
+use crate::view::{LeaderHint, Publication, Versions};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Exceeds the count of elections that the lost voters can have held without the survivors.
@@ -43,7 +43,12 @@ type Surveys = [(VoterHost, Survey)];
 /// form a quorum of their own.
 pub(super) fn is_superseded(node: &Node, voter: &Voter) -> bool {
     let terms = node.view.get_leader().zip(voter.store.get_vote());
-    terms.is_some_and(|(leader, vote)| leader.leadership.0.saturating_sub(vote.leader_id.term) > TERM_STEP / 2)
+    terms.is_some_and(|(leader, vote)| follows_recovery(&leader, vote.leader_id.term))
+}
+
+/// Returns whether a recovery lies between `term` and that of `leader`.
+pub(crate) fn follows_recovery(leader: &LeaderHint, term: u64) -> bool {
+    leader.leadership.0.saturating_sub(term) > TERM_STEP / 2
 }
 
 /// Answers `PoolRequest::Recover`.
@@ -51,9 +56,8 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let map = node.view.get_map();
     let map = map.ok_or_else(|| Error::Unavailable(format!("server {} has no pool map", node.get_address())))?;
     let mut surveys = survey_servers(node, &map, lost_servers).await?;
-    let newest_map =
-        fetch_newest(node, &surveys, |survey| (survey.origin.map_entry, survey.known.versions.map)).await?.map;
-    let newest_map = newest_map.unwrap_or(map.clone());
+    let committed = fetch_newest(node, &surveys, |survey| (survey.origin.map_entry, survey.known.versions.map)).await?;
+    let newest_map = committed.map.clone().unwrap_or(map.clone());
     if newest_map.servers.len() > map.servers.len() {
         surveys = survey_servers(node, &newest_map, lost_servers).await?;
     }
@@ -64,6 +68,17 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let find_status = |id| iter_voters(&surveys).find(|voter| voter.1 == id).map(|voter| voter.2);
     if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| status.is_running)) {
         return resume_service(node, &surveys, is_loss_accepted).await;
+    }
+    // Its replicas would replace those of the pool's history. By deleting the stored map, an operator accepts them.
+    let is_diverged = |survey: &Survey| {
+        !survey.is_registered && survey.origin.map_entry.is_some() && survey.has_diverged_directory(&committed)
+    };
+    if let Some((host, _)) = surveys.iter().find(|(_, survey)| is_diverged(survey)) {
+        return Err(refuse_recovery(format!(
+            "a data directory of server {} belongs to another history than map_version={}; stop the servers whose \
+             disks are from after a restored backup, and empty those disks",
+            host.address, newest_map.version
+        )));
     }
     let (mut log, replicas) = fetch_stored_states(node, &surveys, host).await?;
     let is_log_complete = surveys.iter().all(|(_, survey)| {

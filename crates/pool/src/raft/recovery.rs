@@ -27,6 +27,7 @@ use super::survey::SurveyResults;
 use super::{LogId, Membership, Vote, Voter, VoterId, VoterRequest, is_quorum};
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
+use crate::run_marker::FileProvenance;
 use crate::view::Publication;
 
 /// How long a majority waits for the remaining voters before it takes them for dead.
@@ -47,6 +48,8 @@ pub(super) struct VoterStatus {
     pub is_running: bool,
     pub has_required_log: bool,
     pub has_seen_leader: bool,
+    /// Unknown once its server has registered.
+    pub provenance: FileProvenance,
 }
 
 /// The voters that answered, this one included. `None` means that the server no longer has that voter's state.
@@ -56,6 +59,8 @@ pub(super) type Answers = BTreeMap<VoterId, Option<VoterStatus>>;
 pub(super) struct Comparison {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
+    /// Whether the pool is starting from a backup.
+    pub is_restored: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,13 +128,19 @@ fn is_unmarked(id: VoterId, membership: &Membership, newest: &Publication) -> bo
 /// Returns whether the `answers` of a majority include a log with every acknowledged change.
 ///
 /// Three unmarked voters do even if two disks are old. With one marked voter, two must suffice if the other two are
-/// silent, because a pool must start after a power loss from which two servers never return.
+/// silent, because a pool must start after a power loss from which two servers never return. A majority
+/// that has stopped cleanly has no old disk, and so has every committed entry.
 fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publication) -> bool {
     let is_counted = |id| answers.contains_key(&id) && is_unmarked(id, membership, newest);
     let marked_count = membership.voter_ids().filter(|&id| !is_unmarked(id, membership, newest)).count();
     marked_count <= 1
         || is_quorum(membership, is_counted)
+        || has_quorum_with(FileProvenance::CleanStop, membership, answers)
         || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
+}
+
+fn has_quorum_with(provenance: FileProvenance, membership: &Membership, answers: &Answers) -> bool {
+    is_quorum(membership, |id| matches!(answers.get(&id), Some(Some(status)) if status.provenance == provenance))
 }
 
 pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Comparison> {
@@ -140,6 +151,8 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
     let mut majority_time = None;
     let mut warning_time = Instant::now() + GRACE_PERIOD;
     let (mut surveys, mut survey_time) = (SurveyResults::default(), Instant::now());
+    // The server of a voter that has just started may have evidence too.
+    let mut surveyed_voters = Vec::new();
     // The stored map lags the log by seconds. The start of Raft reports a log that cannot be replayed.
     let logged = LazyLock::new(|| replay_log(node, &voter.store).map(|(_, logged)| logged).unwrap_or_default());
     let find_newest_publication = || {
@@ -151,20 +164,21 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
     };
     loop {
         let known_before_poll = node.view.get_state().publication.clone();
-        let answers = poll_voters(node, voter, &membership, failed_leader).await;
+        let mut answers = poll_voters(node, voter, &membership, failed_leader).await;
+        let has_majority = assess_coverage(voter.id, &membership, &answers) != Coverage::Insufficient;
+        histories.remove_diverged_answers(node, &membership, &mut answers).await?;
         let statuses = || answers.values().flatten();
         let longest = statuses().max_by_key(|status| status.last_log_id).expect("the answers include this voter");
         let coverage = assess_coverage(voter.id, &membership, &answers);
-        let has_same_history =
-            coverage != Coverage::Insufficient && histories.verify_history(node, &membership, &answers).await?;
         let is_verified = coverage == Coverage::RunningQuorum || voter.is_start_forced.load(Ordering::Relaxed);
         if !is_verified
             && coverage != Coverage::Insufficient
-            && Instant::now() >= survey_time
+            && (Instant::now() >= survey_time || !answers.keys().eq(&surveyed_voters))
             && let Some(map) = find_newest_publication().map
         {
             surveys.collect_answers(node, &map).await;
             survey_time = Instant::now() + SURVEY_INTERVAL;
+            surveyed_voters = answers.keys().copied().collect();
         }
         let newest_membership = cmp::max_by_key(&longest.membership, &surveys.membership, |entry| *entry.log_id());
         if newest_membership.log_id() > membership.log_id() {
@@ -187,14 +201,14 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
         let missing_count = newest_map.map_or(0, |map| surveys.count_missing_answers(map));
         // Only the own log is replayed, so a voter with a shorter one follows the first that runs.
         let is_first = !answers.keys().any(|&id| is_current(&answers, id));
-        let missing_change = newest.as_ref().filter(|_| is_first).and_then(|newest| {
-            let last_container = newest.catalog.get_catalog().last_container;
-            surveys.replica_bounds.find_missing_change(newest.get_versions().map, last_container)
-        });
+        let missing_change = newest
+            .as_ref()
+            .filter(|_| is_first)
+            .and_then(|newest| surveys.find_missing_change(&node.view.get_state().publication, newest));
         let cause = match coverage {
-            Coverage::Insufficient => "most voters do not answer or have no state".to_owned(),
+            _ if !has_majority => "most voters do not answer or have no state".to_owned(),
             _ if is_superseded(node, voter) => "`pool recover` has replaced this voter".to_owned(),
-            _ if !has_same_history => "too few voters confirm that they have this voter's history; start the other \
+            Coverage::Insufficient => "too few voters confirm that they have this voter's history; start the other \
                 servers, and erase those that a restoration or an accepted loss has left out"
                 .to_owned(),
             _ if !has_committed_entry || missing_change.is_some() => {
@@ -214,7 +228,11 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
                 *voter.wait_cause.lock() = None;
                 let vote =
                     statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });
-                return Ok(Comparison { vote, last_log_id: longest.last_log_id });
+                let is_restored = has_quorum_with(FileProvenance::Copied, &membership, &answers)
+                    && statuses().all(|status| {
+                        status.provenance == FileProvenance::Copied || status.last_log_id < longest.last_log_id
+                    });
+                return Ok(Comparison { vote, last_log_id: longest.last_log_id, is_restored });
             }
         };
         let missing = membership.voter_ids().filter(|id| !answers.contains_key(id));

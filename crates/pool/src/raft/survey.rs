@@ -1,6 +1,6 @@
 //! Asks the servers what they know of the pool service, because voters cannot tell by themselves that they were replaced.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_protocol::{Error, PARITY_FRAGMENT_COUNT, PoolMap, Result};
@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use super::loss_evidence::ReplicaBounds;
 use super::recovery::VoterStatus;
 use super::{Membership, VoterId};
+use crate::DirectoryHistory;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
-use crate::view::{BranchedVersions, Origin};
+use crate::state::History;
+use crate::view::{BranchedVersions, Origin, Publication};
 
 /// Upper bound of the connections that are open at once.
 pub(super) const SURVEY_COUNT_MAX: usize = 128;
@@ -26,11 +28,24 @@ pub(crate) struct Survey {
     pub(super) voter: Option<(VoterId, VoterStatus)>,
     pub(super) known: BranchedVersions,
     pub(super) replica_bounds: ReplicaBounds,
+    directory_histories: BTreeSet<DirectoryHistory>,
     pub(super) origin: Origin,
     /// The index of the entry that created the server's map. A map of disk format 4 has no other origin.
     pub(super) committed_index: u64,
     /// Whether this process has registered, so that its catalog is not merely the stored one.
     pub is_registered: bool,
+}
+
+impl Survey {
+    /// Returns whether a data directory's map neither precedes nor continues that of `committed`. The server's index
+    /// replicas then prove no change of this history, and it exits once it has registered.
+    pub(super) fn has_diverged_directory(&self, committed: &Publication) -> bool {
+        let (version, branch) = (committed.get_versions().map, committed.origin.map_branch);
+        !self.directory_histories.iter().all(|directory| match directory.map_version <= version {
+            true => committed.get_history().contains_map(directory.map_version, directory.map_branch),
+            false => History::from_ancestors(&directory.ancestors).contains_map(version, branch),
+        })
+    }
 }
 
 /// Answers `Survey`.
@@ -41,6 +56,7 @@ pub(crate) fn describe_server(node: &Node) -> Survey {
         voter,
         known: state.publication.get_branched_versions(),
         replica_bounds: ReplicaBounds::from_replicas(node.stored_replicas.get().map_or(&[], Vec::as_slice)),
+        directory_histories: node.options.stored_data.histories.clone(),
         origin: state.publication.origin,
         committed_index: state.publication.stamp.log_index,
         is_registered: state.instance.is_some(),
@@ -50,36 +66,46 @@ pub(crate) fn describe_server(node: &Node) -> Survey {
 /// The answers that a restarted voter has collected. Their maps and catalogs are in its view.
 #[derive(Default)]
 pub(super) struct SurveyResults {
-    answered_addresses: BTreeSet<String>,
+    /// By address.
+    answers: BTreeMap<String, Survey>,
     /// The newest membership of any voter among them.
     pub membership: Membership,
-    pub replica_bounds: ReplicaBounds,
 }
 
 impl SurveyResults {
     /// Asks each server of `map` that has not answered yet.
     pub async fn collect_answers(&mut self, node: &Node, map: &PoolMap) {
         let addresses = map.servers.iter().map(|entry| entry.address.clone());
-        let addresses = Vec::from_iter(addresses.filter(|address| !self.answered_addresses.contains(address)));
+        let addresses = Vec::from_iter(addresses.filter(|address| !self.answers.contains_key(address)));
         let calls =
             stream::iter(addresses).map(|address| async move { (survey_server(node, &address).await, address) });
         let mut results = calls.buffer_unordered(SURVEY_COUNT_MAX);
         while let Some((result, address)) = results.next().await {
             let Ok(survey) = result else { continue };
-            self.answered_addresses.insert(address);
-            self.replica_bounds = self.replica_bounds.merge_bounds(survey.replica_bounds);
-            if let Some((_, status)) = survey.voter
+            if let Some((_, status)) = &survey.voter
                 && status.membership.log_id() > self.membership.log_id()
             {
-                self.membership = status.membership;
+                self.membership = status.membership.clone();
             }
+            self.answers.insert(address, survey);
         }
+    }
+
+    /// Describes a change that `newest` lacks, and that an index replica in the history of `committed` shows.
+    pub fn find_missing_change(&self, committed: &Publication, newest: &Publication) -> Option<String> {
+        let (map_version, last_container) = (newest.get_versions().map, newest.catalog.get_catalog().last_container);
+        self.answers.iter().find_map(|(address, survey)| {
+            let change = survey.replica_bounds.find_missing_change(map_version, last_container)?;
+            (!survey.has_diverged_directory(committed)).then(|| {
+                format!("{change} on server {address} (after a restore, empty its disks that the backup lacks)")
+            })
+        })
     }
 
     /// Returns how many more of the reachable servers of `map` must answer before it counts as the newest map.
     pub fn count_missing_answers(&self, map: &PoolMap) -> usize {
         let reachable = map.servers.iter().filter(|entry| entry.is_reachable());
-        let answer_count = reachable.clone().filter(|entry| self.answered_addresses.contains(&entry.address)).count();
+        let answer_count = reachable.clone().filter(|entry| self.answers.contains_key(&entry.address)).count();
         compute_required_answer_count(reachable.count()).saturating_sub(answer_count)
     }
 }

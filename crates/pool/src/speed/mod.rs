@@ -82,7 +82,7 @@ pub(crate) enum SpeedMessage {
     /// Asks the receiver for a probing load on the sender's link, towards the sender if `is_upload`.
     LoadLink { is_upload: bool },
     /// Asks the leader to change the sender's entry, if that is still the one of `changed_version`.
-    Report { server: ServerId, changed_version: MapVersion, is_slow: bool },
+    Report { server: ServerId, changed_version: MapVersion, cause: Option<SlowCause> },
 }
 
 pub(crate) struct SpeedMonitor {
@@ -279,11 +279,11 @@ fn choose_fast_peers(node: &Node, count: usize) -> Vec<(ServerId, String)> {
 fn report_speed(node: &Arc<Node>, report_time: &mut Instant) -> Option<()> {
     let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
     let entry = map.get_server(server).filter(|entry| entry.state.is_up())?;
-    let is_slow = node.speed.get_evidence(None).is_some();
-    crate::leader::choose_next_state(entry.state, is_slow)?;
+    let cause = node.speed.get_evidence(None).map(|evidence| evidence.cause);
+    crate::leader::choose_next_state(entry.state, cause.is_some())?;
     if !entry.state.avoids_leadership() || report_time.elapsed() >= REPORT_INTERVAL {
         *report_time = Instant::now();
-        let report = Body::Speed(SpeedMessage::Report { server, changed_version: entry.changed_version, is_slow });
+        let report = Body::Speed(SpeedMessage::Report { server, changed_version: entry.changed_version, cause });
         let leader = node.view.get_leader()?;
         // Copies make up for a lossy link.
         crate::datagram::send_to_all(node, [leader.address.as_str(); 3], report);
@@ -312,10 +312,10 @@ pub(crate) fn handle_message(node: &Arc<Node>, socket: &impl AsRawFd, sender: &s
             }
         }
         SpeedMessage::LoadLink { is_upload } => drop(tokio::spawn(load_link(node.clone(), sender.into(), is_upload))),
-        SpeedMessage::Report { server, changed_version, is_slow } => {
+        SpeedMessage::Report { server, changed_version, cause } => {
             let Some(leader) = node.voter.get_voter().and_then(|voter| voter.get_leader()) else { return };
             let node = node.clone();
-            tokio::spawn(async move { leader.handle_speed_report(&node, server, changed_version, is_slow).await });
+            tokio::spawn(async move { leader.handle_speed_report(&node, server, changed_version, cause).await });
         }
     }
 }

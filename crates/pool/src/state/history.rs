@@ -16,6 +16,8 @@ const CONTAINER_SKIP_DIVISOR: u32 = 1024;
 pub(crate) type BranchId = u64;
 /// Stands for the branch of versions that cannot be verified, such as those of disk format 4.
 pub(crate) const UNKNOWN_BRANCH: BranchId = 0;
+/// Set in the id of a branch that begins on copies of the voters' files.
+const RESTORED_BRANCH_FLAG: BranchId = 1 << 63;
 
 /// The changes of one leader. The other fields are the state before the first of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +38,25 @@ pub(crate) struct History {
 }
 
 impl History {
+    pub fn draw_branch_id(is_restored: bool) -> BranchId {
+        rand::random_range(UNKNOWN_BRANCH + 1..RESTORED_BRANCH_FLAG)
+            | if is_restored { RESTORED_BRANCH_FLAG } else { 0 }
+    }
+
+    /// Returns a history that can verify only maps, given a result of [`Self::list_ancestors`].
+    pub fn from_ancestors(ancestors: &[(MapVersion, BranchId)]) -> Self {
+        let branches =
+            ancestors.iter().map(|&(base_map_version, id)| Branch { id, base_map_version, ..Branch::default() });
+        Self { branches: branches.collect(), ..Self::default() }
+    }
+
+    /// Returns the base map version and id of the last `count` branches, after an unknown branch that stands for any others.
+    pub fn list_ancestors(&self, count: usize) -> Vec<(MapVersion, BranchId)> {
+        let (omitted, listed) = self.branches.split_at(self.branches.len().saturating_sub(count));
+        let branches = omitted.first().map(|_| Branch::default()).into_iter().chain(listed.iter().copied());
+        branches.map(|branch| (branch.base_map_version, branch.id)).collect()
+    }
+
     pub fn get_last_branch(&self) -> Branch {
         self.branches.last().copied().unwrap_or_default()
     }
@@ -79,8 +100,16 @@ impl History {
                     known.catalog_version
                 )))
             }
-            _ => Ok(HistoryStamp { catalog_version: CatalogVersion(base_catalog_version.0.saturating_add(1)), branch }),
+            _ => Ok(HistoryStamp {
+                catalog_version: CatalogVersion(base_catalog_version.0.saturating_add(1)),
+                branch,
+                restored_version: self.find_restored_version(),
+            }),
         }
+    }
+
+    fn find_restored_version(&self) -> Option<CatalogVersion> {
+        Some(self.branches.iter().rfind(|branch| branch.id & RESTORED_BRANCH_FLAG != 0)?.base_catalog_version)
     }
 
     /// Returns the part that verifies and continues the history of a holder of these versions.

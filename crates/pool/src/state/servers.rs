@@ -41,6 +41,9 @@ pub enum MembershipChange {
     DeferLeadership(ServerInstance),
     /// Marks a failed instance `Down`, unless automatic exclusion is paused.
     MarkDown(ServerInstance),
+    /// Like `SetSpeed` to a slow state, however many are slow. Load cannot cause a lack of space, and a full member stops
+    /// all writes.
+    MarkFull(ServerInstance, ServerState),
 }
 
 /// A change that the pool service's leader has checked against the groups' reports or layouts.
@@ -246,6 +249,7 @@ impl ServerTable {
             | MembershipChange::MarkDown(instance)
             | MembershipChange::MarkDownWithinFraction(instance)
             | MembershipChange::SetSpeed(instance, _)
+            | MembershipChange::MarkFull(instance, _)
             | MembershipChange::DeferLeadership(instance)
             | MembershipChange::Readmit(instance)) = *change;
             if self.map.get_instance(instance.server) != Some(instance) {
@@ -276,6 +280,11 @@ impl ServerTable {
                         || (entry.state, state) == (ServerState::Returning, ServerState::Up)
                         || entry.state.is_up() && state.is_slow() && is_another_slow_server_allowed(&self.map);
                     if is_allowed && state != entry.state {
+                        self.change_entry(index, version).state = state;
+                    }
+                }
+                MembershipChange::MarkFull(_, state) => {
+                    if entry.state.is_up() && state.is_slow() && state != entry.state {
                         self.change_entry(index, version).state = state;
                     }
                 }

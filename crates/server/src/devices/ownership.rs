@@ -8,12 +8,15 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use epochstore_group::DecodedReplica;
-use epochstore_pool::{PoolNode, PoolNodeOptions, StoredData, find_foreign_entry};
+use epochstore_pool::{DirectoryHistory, PoolNode, PoolNodeOptions, StoredData, find_foreign_entry};
 use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId};
 use epochstore_storage::{DirectoryOwner, TargetOptions, read_directory_format};
 
 use super::{Device, Devices, Failure};
 use crate::config::POOL_DIRECTORY_NAME;
+
+/// An owner names this many of the last branches of the pool's history. They take half of the superblock.
+const OWNER_BRANCH_COUNT: usize = 128;
 
 /// What the open directories say about their owner.
 pub(crate) struct Ownership {
@@ -34,7 +37,7 @@ impl Ownership {
     ) -> Result<Self, Failure> {
         let (mut lineages, mut possible_owners) = (Vec::new(), Vec::new());
         let mut format_obstacle = devices.failed.first().map(|failed| format!("{} has failed", failed.directory));
-        let mut stored_server = None;
+        let (mut stored_server, mut histories) = (None, BTreeSet::new());
         for (device, replicas) in devices.iter_open().zip(replicas) {
             let Device { directory, target } = device;
             let identity = create_node_options(device).read_stored_identity();
@@ -43,7 +46,10 @@ impl Ownership {
                 stored_server = Some(server);
             }
             match target.get_owner() {
-                Some(owner) => lineages.push((directory, owner.pool_lineage)),
+                Some(DirectoryOwner { pool_lineage, map_version, map_branch, ancestors, .. }) => {
+                    lineages.push((directory, pool_lineage));
+                    histories.insert(DirectoryHistory { map_version, map_branch, ancestors });
+                }
                 None if replicas.is_empty() && target.get_status().fragment_count == 0 => continue,
                 None => possible_owners.push((directory.clone(), find_common_servers(replicas))),
             }
@@ -51,7 +57,7 @@ impl Ownership {
         }
         let lineage = find_common_lineage(lineages)?;
         let ownership = Self {
-            stored_data: StoredData { lineage, format_obstacle },
+            stored_data: StoredData { lineage, format_obstacle, histories },
             address,
             has_stored_map: stored_server.is_some(),
             possible_owners,
@@ -76,9 +82,14 @@ impl Ownership {
                 )));
             }
         }
-        let (map_version, map_branch) = node.get_map_origin();
-        let owner =
-            DirectoryOwner { pool_lineage: node.get_lineage(), map_version, map_branch, address: self.address.clone() };
+        let DirectoryHistory { map_version, map_branch, ancestors } = node.get_map_origin(OWNER_BRANCH_COUNT);
+        let owner = DirectoryOwner {
+            pool_lineage: node.get_lineage(),
+            map_version,
+            map_branch,
+            ancestors,
+            address: self.address.clone(),
+        };
         devices.iter_open().for_each(|device| device.target.assign_owner(&owner));
         Ok(())
     }

@@ -268,7 +268,13 @@ fn the_directory_of_another_server_is_refused_unchanged_despite_one_damaged_file
         let mut fixture = Fixture::new();
         let (target, owner) = (
             fixture.open_target().0,
-            DirectoryOwner { pool_lineage: 3, map_version: MapVersion(4), map_branch: 5, address: "a:1".into() },
+            DirectoryOwner {
+                pool_lineage: 3,
+                map_version: MapVersion(4),
+                map_branch: 5,
+                ancestors: vec![(MapVersion(0), 5); 200],
+                address: "a:1".into(),
+            },
         );
         target.assign_owner(&owner);
         store_fragments(&target, 0..1, 10);
