@@ -25,19 +25,27 @@ def measure_failure(values):
     assert_true(False, "unexpected success of a read without index replicas")
 
 
+def write_value_without_voter_majority(servers, container):
+    """Return an object whose index replicas include at most two voters, those replicas, and the status."""
+    for object_id in range(100, 130):
+        old_bytes = [server["index_memory_bytes"] for server in servers.get_status()["servers"]]
+        values = container.open_object(object_id)
+        values.put("dkey", "akey", b"value")
+        time.sleep(2)
+        status = servers.get_status()
+        replicas = [
+            server["id"] for server in status["servers"] if server["index_memory_bytes"] > old_bytes[server["id"]]
+        ]
+        if len(replicas) == 4 and len(set(replicas) & set(status["service_voters"])) <= 2:
+            return values, replicas, status
+    assert_true(False, f"unexpected replicas {replicas}")
+
+
 def check_behaviour(pool):
     servers = ServerProcesses(pool).adopt_cluster()
     client = epochstore.connect(timeout=CLIENT_TIMEOUT_SECONDS)
     container = client.container("run", create=True)
-    values = container.open_object(1)
-    values.put("dkey", "akey", b"value")
-    time.sleep(2)
-    status = servers.get_status()
-    replicas = [server["id"] for server in status["servers"] if server["index_memory_bytes"] > 0]
-    assert_true(
-        len(replicas) == 4 and len(set(replicas) & set(status["service_voters"])) <= 2,
-        f"unexpected replicas {replicas}",
-    )
+    values, replicas, status = write_value_without_voter_majority(servers, container)
     other = max(set(range(pool.server_count)) - set(replicas) - set(status["service_voters"]))
     servers.stop_servers(replicas, signal.SIGKILL)
     time.sleep(5)

@@ -35,7 +35,7 @@ impl Pool {
         let address = servers[0].address.clone();
         let group_count = group_count.unwrap_or_else(|| choose_group_count(servers.len()));
         let request = Request::Pool(PoolRequest::Format { servers, group_count });
-        let connector = Connector::new(credential);
+        let connector = Connector::for_any_server(credential);
         let mut timer = RetryTimer::new(timeout);
         let attempts = async {
             loop {
@@ -65,7 +65,7 @@ impl Pool {
     async fn request_recovery(pool_file: &PoolFile, lost_servers: Vec<String>, is_loss_accepted: bool) -> Result<()> {
         let contacts = Vec::from_iter(pool_file.servers.iter().filter(|address| !lost_servers.contains(address)));
         let request = Request::Pool(PoolRequest::Recover { lost_servers, is_loss_accepted });
-        let connector = Connector::new(pool_file.credential.clone());
+        let connector = Connector::for_any_server(pool_file.credential.clone());
         let mut cause = "all are declared lost".to_owned();
         for address in contacts {
             match connector.send_request(address, &request, Payload::new()).await.map_err(Error::from) {

@@ -147,14 +147,14 @@ impl LocalCluster {
     }
 }
 
-/// Connects to a pool whose servers may still be starting. Unlike `Pool::connect`, it retries refused connections
-/// until `timeout`.
+/// Connects to a pool whose servers may still be starting. `timeout` applies only to that, and not to later calls.
 pub async fn wait_for_connection(pool_file: &PoolFile, timeout: Duration) -> Result<Pool> {
     let start_time = Instant::now();
     loop {
         // Servers that wait for the pool service accept connections, so one attempt can take the session's timeout.
         let attempt_timeout = timeout.saturating_sub(start_time.elapsed()).max(ATTEMPT_TIMEOUT_MIN);
-        let attempt = Pool::connect_with(pool_file.clone(), SessionOptions::default());
+        let attempt =
+            Pool::connect_with(pool_file.clone(), SessionOptions { is_connect_retried: false, ..Default::default() });
         let result = tokio::time::timeout(attempt_timeout, attempt).await.unwrap_or_else(|_| {
             Err(Error::Unavailable(format!("no server supplied the pool map within timeout={timeout:.1?}")).into())
         });

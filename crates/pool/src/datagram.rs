@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ClockReading, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold, encode,
+    ClockReading, Incarnation, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold, encode,
 };
 use epochstore_transport::resolve_address;
 use futures::FutureExt;
@@ -34,6 +34,8 @@ pub(crate) struct Datagram {
     /// The first field in every wire format.
     format_version: u16,
     sender: String,
+    /// `None` until the sender's process has registered and has the pool time.
+    incarnation: Option<Incarnation>,
     versions: Versions,
     leader: Option<LeaderHint>,
     time_floor: Duration,
@@ -43,8 +45,8 @@ pub(crate) struct Datagram {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// `origin` is set if the sender relays the probe of another server.
-    Ping { nonce: u64, origin: Option<SocketAddr> },
+    /// Ignored unless the receiver advertises `target`. `origin` is set if the sender relays the probe of another server.
+    Ping { nonce: u64, target: String, origin: Option<SocketAddr> },
     /// Echoes a `Ping`.
     Acknowledgment { nonce: u64, origin: Option<SocketAddr> },
     /// Asks the receiver to ping `target` and to pass the acknowledgment on.
@@ -61,6 +63,8 @@ pub(crate) enum Body {
     ClockReply { nonce: u64, reading: ClockReading },
     /// Concerns the speed of a server.
     Speed(SpeedMessage),
+    /// Asks any server for an `Acknowledgment`, whose datagram names the leader.
+    LeaderQuery,
 }
 
 pub(crate) struct DatagramSocket {
@@ -98,7 +102,7 @@ impl<'a> Probe<'a> {
     }
 
     pub fn send_ping(&self, target: &str) {
-        send_datagram(self.node, target, Body::Ping { nonce: self.nonce, origin: None });
+        send_datagram(self.node, target, Body::Ping { nonce: self.nonce, target: target.into(), origin: None });
     }
 
     pub fn send_indirect_ping(&self, relay: &str, target: &str) {
@@ -125,6 +129,7 @@ fn seal_body(node: &Node, body: Body) -> Vec<u8> {
     let mut datagram = Datagram {
         format_version: WIRE_FORMAT_VERSION,
         sender: node.get_address().into(),
+        incarnation: node.view.get_instance().map(|instance| instance.incarnation),
         versions: node.view.get_versions(),
         leader: node.view.get_leader().filter(|_| has_pool_state(node)),
         time_floor: node.timekeeper.clock.get_floor(),
@@ -158,10 +163,17 @@ pub(crate) fn send_to_all<'a>(node: &Arc<Node>, addresses: impl IntoIterator<Ite
 
 /// A datagram to a host that cannot be resolved counts as lost.
 async fn resolve_and_send(node: &Node, address: &str, bytes: &[u8]) {
-    let is_ipv4 = node.options.bind_address.is_ipv4();
     let resolved = resolve_address(address).await.unwrap_or_default();
-    if let Some(destination) = resolved.into_iter().find(|address| address.is_ipv4() == is_ipv4) {
+    if let Some(destination) = choose_destination(node.options.bind_address, &resolved) {
         node.socket.send_bytes(bytes, destination);
+    }
+}
+
+/// Prefers the family of `bind_address`. A dual-stack socket reaches an IPv4 host under its mapped address.
+fn choose_destination(bind_address: SocketAddr, resolved: &[SocketAddr]) -> Option<SocketAddr> {
+    match (resolved.iter().find(|address| address.is_ipv4() == bind_address.is_ipv4()), resolved.first()?) {
+        (None, SocketAddr::V4(address)) => Some((address.ip().to_ipv6_mapped(), address.port()).into()),
+        (address, _) => address.copied(),
     }
 }
 
@@ -190,7 +202,7 @@ pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSo
 }
 
 fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
-    let Datagram { sender, versions, leader, time_floor, delay_samples, body, .. } = datagram;
+    let Datagram { sender, incarnation, versions, leader, time_floor, delay_samples, body, .. } = datagram;
     node.detector.delays.merge_samples(Instant::now(), delay_samples);
     node.timekeeper.raise_floor(time_floor);
     if let Some(leader) = leader {
@@ -201,14 +213,21 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         node.socket.send_bytes(&seal_body(node, Body::Acknowledgment { nonce, origin }), address);
     };
     match body {
-        Body::Ping { nonce, origin } => send_acknowledgment(source, nonce, origin),
+        Body::Ping { nonce, target, origin } if target == node.get_address() => {
+            send_acknowledgment(source, nonce, origin)
+        }
+        Body::Ping { .. } => {}
+        Body::LeaderQuery => send_acknowledgment(source, 0, None),
         Body::Acknowledgment { nonce, origin: Some(origin) } => send_acknowledgment(origin, nonce, None),
         Body::Acknowledgment { nonce, origin: None } => {
             if let Some(count) = node.socket.probes.lock().get(&nonce) {
                 count.send_modify(|count| *count = count.saturating_add(1));
             }
+            detector::check_incarnation(node, &sender, incarnation);
         }
-        Body::Relay { nonce, target } => send_datagram(node, &target, Body::Ping { nonce, origin: Some(source) }),
+        Body::Relay { nonce, target } => {
+            send_datagram(node, &target, Body::Ping { nonce, target: target.clone(), origin: Some(source) });
+        }
         Body::Announcement(update) => node.view.offer_update(update, &sender),
         Body::Report(report) => detector::receive_report(node, report),
         Body::Heartbeat(server) => detector::receive_heartbeat(node, server),

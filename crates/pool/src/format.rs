@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{Error, MapVersion, NewServer, PoolReply, PoolRequest, Result, ServerId};
+use epochstore_transport::Connector;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +62,7 @@ pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group
             }
         };
         // The acknowledgment names the leader.
-        send_datagram(node, &member, Body::Ping { nonce: 0, origin: None });
+        send_datagram(node, &member, Body::LeaderQuery);
         node.detector.set_contact(member);
     }
     call_leader(node, LeaderRequest::Execute(Caller::SERVER, request)).await
@@ -71,7 +72,9 @@ pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group
 async fn find_formatted_server(node: &Node, addresses: &[String]) -> Result<Option<String>> {
     let inspect_server = |address: String| async move {
         let request = PeerRequest::Inspect { address: address.clone() };
-        let is_formatted: bool = call_peer(&node.create_connector(), &address, &request, STEP_TIMEOUT).await?;
+        // Unlike a refused handshake, the answer of a server with another address is a final error.
+        let connector = Connector::for_any_server(node.options.credential.clone());
+        let is_formatted: bool = call_peer(&connector, &address, &request, STEP_TIMEOUT).await?;
         Ok(is_formatted.then_some(address))
     };
     let mut inspections = stream::iter(addresses.to_vec()).map(inspect_server).buffer_unordered(INSPECTION_COUNT_MAX);

@@ -50,6 +50,8 @@ pub(crate) enum PeerRequest {
     ForceStart,
     /// Refused unless the server waits for an upgrade. Answered by `StoredMembers`, without a map of up to this version.
     GetStoredMembers(MapVersion),
+    /// Like `Ping`, but refused unless the process has registered as this instance.
+    PingInstance(ServerInstance),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

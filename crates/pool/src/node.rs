@@ -157,7 +157,10 @@ impl Node {
     pub fn handle_request<'a>(self: &'a Arc<Self>, request: PeerRequest) -> BoxFuture<'a, Result<Bytes>> {
         let handle = async move {
             Ok(match request {
-                PeerRequest::Ping => encode_reply(&()),
+                PeerRequest::PingInstance(instance) if self.view.get_instance() != Some(instance) => {
+                    return Err(Error::Unavailable(format!("server {} is not {instance:?}", self.get_address())));
+                }
+                PeerRequest::Ping | PeerRequest::PingInstance(_) => encode_reply(&()),
                 PeerRequest::GetUpdate(known) => encode_reply(&self.view.get_state().publication.compute_update(known)),
                 PeerRequest::MeasureDisk => encode_reply(&detector::measure_disk(self).await?),
                 PeerRequest::Inspect { address } => encode_reply(&format::handle_inspect(self, &address)?),

@@ -64,7 +64,7 @@ impl DataPlane {
         let file_systems =
             devices.active.iter().map(|device| FileSystem::open(&device.directory)).collect::<Result<_>>()?;
         let instance = node.wait_for_registration().await?;
-        let view = PoolView::start(node.clone(), node.wait_for_map(MapVersion(1)).await?);
+        let view = PoolView::start(node.clone(), instance, node.wait_for_map(MapVersion(1)).await?);
         let memory_bytes = compute_server_memory(view.get_placement().get_map(), instance.server);
         let memory = Arc::new(MemoryBudget::new(index_memory_bytes.unwrap_or(memory_bytes / INDEX_MEMORY_DIVISOR)));
         let reported_memory = memory.clone();

@@ -227,6 +227,11 @@ impl Service for ServerService {
         Some(&self.advertised_address)
     }
 
+    fn is_reachable_server(&self, address: &str) -> bool {
+        let Some(plane) = self.data_plane.get() else { return false };
+        plane.view.get_placement().get_map().find_server(address).is_some_and(|(_, entry)| entry.is_reachable())
+    }
+
     /// The answer to the registration carries the leader's catalog.
     fn check_readiness(&self) -> Result<()> {
         self.get_data_plane().map(drop)

@@ -5,20 +5,23 @@ use std::sync::Arc;
 
 use epochstore_placement::Placement;
 use epochstore_pool::PoolNode;
-use epochstore_protocol::{Epoch, Error, GroupId, MAP_WAIT_TIMEOUT, MapVersion, PoolMap, Response, Result};
+use epochstore_protocol::{
+    Epoch, Error, GroupId, MAP_WAIT_TIMEOUT, MapVersion, PoolMap, Response, Result, ServerInstance,
+};
 use tokio::sync::watch;
 
 /// Shares one [`Placement`] per map version among the tasks of the data runtime.
 #[derive(Clone)]
 pub(crate) struct PoolView {
     pub(crate) node: PoolNode,
+    instance: ServerInstance,
     placement: watch::Sender<Arc<Placement>>,
 }
 
 impl PoolView {
     /// Starts to follow the maps of `node`, beginning with `map`.
-    pub(crate) fn start(node: PoolNode, map: Arc<PoolMap>) -> Self {
-        let view = Self { node, placement: watch::Sender::new(Arc::new(Placement::new(map))) };
+    pub(crate) fn start(node: PoolNode, instance: ServerInstance, map: Arc<PoolMap>) -> Self {
+        let view = Self { node, instance, placement: watch::Sender::new(Arc::new(Placement::new(map))) };
         tokio::spawn(view.clone().follow_maps());
         view
     }
@@ -80,6 +83,12 @@ impl PoolView {
         loop {
             let current = self.check_group(group)?;
             match version.cmp(&current) {
+                // The sender's map names a later incarnation, so this process is about to exit.
+                Ordering::Equal
+                    if self.placement.borrow().get_map().get_instance(self.instance.server) != Some(self.instance) =>
+                {
+                    return Err(Error::Unavailable(format!("another process has replaced {:?}", self.instance)));
+                }
                 Ordering::Equal => return Ok(()),
                 Ordering::Less => return Err(Error::StaleMap { current }),
                 Ordering::Greater => self.catch_up(version).await?,

@@ -83,7 +83,7 @@ impl Session {
     /// Fails if the pool has made no progress for the timeout since a stripe was queued. It also applies after the stripe
     /// has been admitted, which may be only because those before it timed out.
     pub(crate) fn check_queued_timeout(&self, enqueue_time: Duration) -> Result<(), TimedOut> {
-        let timeout = self.get_extended_timeout();
+        let timeout = self.shared.options.timeout;
         if self.shared.watchdog.get_stall_duration(enqueue_time) > timeout {
             return Err(TimedOut(format!(
                 "the pool made no progress for timeout={timeout:?} after the request was queued"

@@ -15,11 +15,8 @@ use tokio::time::Instant;
 
 use crate::Session;
 use crate::retry::{Retrier, is_ambiguous};
+use crate::timeout::limit_deduction;
 use crate::watchdog::LAG_TIMEOUT;
-
-/// A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
-/// So a request other than a fragment transfer also fails after this many timeouts in total.
-const HELD_REQUEST_TIMEOUT_COUNT: u32 = 4;
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);
@@ -34,6 +31,8 @@ impl From<TimedOut> for Error {
 pub(crate) struct Call {
     pub instance: ServerInstance,
     send_time: Duration,
+    /// The session's queue time at `send_time`.
+    start_queue_time: Duration,
     is_transfer: bool,
     /// Whether the request is for a holder or leader. Others, such as a sweep, take any time without a sign of life.
     is_reconnect_allowed: bool,
@@ -58,6 +57,7 @@ impl Call {
         Ok(Self {
             instance: ServerInstance { server, incarnation: entry.incarnation },
             send_time: session.shared.watchdog.get_active_time(),
+            start_queue_time: session.shared.watchdog.get_queue_time(),
             is_transfer: matches!(request, Request::Fragment { .. }),
             is_reconnect_allowed: matches!(request, Request::Fragment { .. } | Request::Group { .. }),
             reply: connector.send_request(&entry.address, request, payload),
@@ -89,18 +89,22 @@ impl Call {
         if !self.is_transfer {
             session.shared.watchdog.map_check.record_wait(wait_duration);
         }
-        if self.is_reconnect_allowed && wait_duration >= RECONNECT_TIMEOUT {
-            session.close_silent_connections(self.instance.server);
+        let queue_duration = limit_deduction(session.shared.watchdog.get_queue_time() - self.start_queue_time, timeout);
+        // In a congested network, a new connection would add a handshake and discard the bytes that have arrived.
+        let reconnect_timeout = RECONNECT_TIMEOUT + queue_duration.min(2 * RECONNECT_TIMEOUT);
+        if self.is_reconnect_allowed && wait_duration >= reconnect_timeout {
+            session.close_silent_connections(self.instance.server, reconnect_timeout);
         }
         if wait_duration <= timeout {
             return Ok(());
         }
-        let is_held = !self.is_transfer && wait_duration / HELD_REQUEST_TIMEOUT_COUNT > timeout;
-        let timeout = session.get_extended_timeout();
+        // A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
+        let is_held = !self.is_transfer && wait_duration.saturating_sub(queue_duration) > timeout;
         // Answers to map checks end a server's silence, but are no progress.
         let is_stalled = session.shared.watchdog.get_stall_duration(self.send_time) > timeout;
         let placement = session.get_placement();
-        if is_stalled || is_held || session.get_unresponsive_time(&placement, self.instance.server) >= timeout {
+        let unresponsive_time = session.get_unresponsive_time(&placement, self.instance.server);
+        if is_stalled || is_held || unresponsive_time.saturating_sub(queue_duration) >= timeout {
             let server = describe_server(&placement, self.instance.server);
             return Err(TimedOut(format!("{server} did not answer within timeout={timeout:?}")));
         }
@@ -279,9 +283,9 @@ impl Session {
         entry.and_then(|entry| self.shared.data_connections.get_unresponsive_time(&entry.address)).unwrap_or_default()
     }
 
-    fn close_silent_connections(&self, server: ServerId) {
+    fn close_silent_connections(&self, server: ServerId, timeout: Duration) {
         let placement = self.get_placement();
-        if self.get_unresponsive_time(&placement, server) >= RECONNECT_TIMEOUT
+        if self.get_unresponsive_time(&placement, server) >= timeout
             && let Some(entry) = placement.get_map().get_server(server)
         {
             self.shared.data_connections.close_connections(&entry.address);
@@ -298,7 +302,7 @@ impl Session {
                 reply = &mut reply => return Ok(reply),
                 () = shared.events.notified() => {}
             }
-            let timeout = self.get_extended_timeout();
+            let timeout = shared.options.timeout;
             let wait_duration = shared.watchdog.get_active_time().saturating_sub(send_time);
             // A map that marks the contact down ends this request.
             shared.watchdog.map_check.record_wait(wait_duration);

@@ -64,6 +64,8 @@ pub(crate) struct MapCache {
     /// How long the last successful fetch took, beyond the time for which it was held, and when it ended.
     last_latency: Mutex<Option<(Duration, Instant)>>,
     poller: Mutex<PollerState>,
+    /// The `PermissionDenied` of a fetch after the last successful one.
+    denial: Mutex<Option<Error>>,
     /// Ends the poller's wait when a newer map is known to exist.
     newer_map_exists: Notify,
     started_fetch_count: AtomicU64,
@@ -96,6 +98,7 @@ impl MapCache {
             contact: Mutex::default(),
             last_latency: Mutex::default(),
             poller: Mutex::default(),
+            denial: Mutex::default(),
             newer_map_exists: Notify::new(),
             started_fetch_count: AtomicU64::new(0),
             last_fetch: tokio::sync::Mutex::default(),
@@ -113,6 +116,11 @@ impl MapCache {
     /// Returns whether this is the session of a server, which receives every map without asking.
     pub fn is_following_server(&self) -> bool {
         self.seeds.is_empty()
+    }
+
+    /// Fails if servers refuse to send maps, because the credential has expired or was revoked.
+    pub fn check_permission(&self) -> Result<()> {
+        self.denial.lock().clone().map_or(Ok(()), Err)
     }
 
     /// Returns zero if no fetch is recent.
@@ -181,24 +189,26 @@ impl Session {
         self.refresh_map().await
     }
 
-    /// Fetches the map from the seeds. Only a seed that answers, but has no map yet, is worth waiting for.
+    /// Fetches the map from the seeds, which may all be restarting.
     pub(crate) async fn fetch_first_map(&self) -> Result<()> {
         let maps = &self.shared.maps;
         if maps.seeds.is_empty() {
             return Err(Error::InvalidArgument("the pool file lists no servers".into()));
         }
         let mut retrier = Retrier::new(self, "connecting to the pool");
-        loop {
-            match self.fetch_map().await {
-                Ok(()) => break,
-                Err(Error::Disconnected { address, reason, .. }) => {
-                    return Err(Error::Unavailable(format!(
-                        "none of the {} servers in the pool file answers (for example {address}: {reason}); \
-                         check that the pool is running",
-                        maps.seeds.len()
-                    )));
-                }
-                Err(error) => retrier.back_off(MapVersion(0), error).await?,
+        while let Err(error) = self.fetch_map().await {
+            let Error::Disconnected { address, reason, .. } = error else {
+                retrier.back_off(MapVersion(0), error).await?;
+                continue;
+            };
+            let error = Error::Unavailable(format!(
+                "none of the {} servers in the pool file answers (for example {address}: {reason}); \
+                 check that the pool is running",
+                maps.seeds.len()
+            ));
+            if !self.shared.options.is_connect_retried || retrier.back_off(MapVersion(0), error.clone()).await.is_err()
+            {
+                return Err(error);
             }
         }
         if maps.seeds.len() * SEED_CONCENTRATION_MAX <= self.get_placement().get_map().servers.len()
@@ -239,6 +249,10 @@ impl Session {
                 data_connections.close_connections(&old.address);
                 control_connector.close_connection(&old.address);
             }
+        }
+        // The pool service resolves a broken link between two servers.
+        if !maps.is_following_server() {
+            control_connector.set_tunnel_map(map.clone());
         }
         maps.version.store(map.version.0, Ordering::Release);
         *placement = Arc::new(Placement::new(map));
@@ -376,6 +390,9 @@ impl Session {
         for address in silent_addresses {
             maps.abandon_contact(address);
             control_connector.close_connection(address);
+        }
+        if matches!(result, Ok(()) | Err(Error::PermissionDenied(_))) {
+            *maps.denial.lock() = result.clone().err();
         }
         result
     }

@@ -14,6 +14,8 @@ pub struct SessionOptions {
     /// Upper bound of the time for which an operation makes no progress. Time in a queue that advances does not count,
     /// nor does time for which this process is suspended.
     pub timeout: Duration,
+    /// Whether connecting waits, within `timeout`, for a pool of which no server answers, as during its restart.
+    pub is_connect_retried: bool,
     /// Upper bound of the buffers that the session allocates: half for fetched fragments, and a quarter each for decoding
     /// and for parity. Read-ahead may hold another quarter. Written data is not copied, so it does not count. A stripe that
     /// exceeds the bound is processed alone. Servers merge more reads if more are outstanding; see `journal/restart-reads.md`.
@@ -45,6 +47,7 @@ impl Default for SessionOptions {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(30),
+            is_connect_retried: true,
             memory_bytes_max: 1 << 30,
             put_buffer_bytes: 256 << 20,
             get_buffer_bytes: 64 << 20,

@@ -93,9 +93,7 @@ impl<'a> StripeRead<'a> {
         let shared = &*self.session.shared;
         let progress_time =
             shared.watchdog.get_active_time().saturating_sub(shared.watchdog.get_stall_duration(start_time));
-        while !self.is_recoverable()
-            && shared.watchdog.get_active_time() - progress_time < self.session.get_extended_timeout()
-        {
+        while !self.is_recoverable() && shared.watchdog.get_active_time() - progress_time < shared.options.timeout {
             self.session.request_map(epochstore_protocol::MapVersion(0));
             shared.events.notified().await;
         }

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use crate::Session;
 use crate::call::TimedOut;
 use crate::ids::draw_random_number;
+use crate::timeout::limit_deduction;
 use crate::watchdog::Activity;
 
 const DELAY_MIN: Duration = Duration::from_millis(4);
@@ -18,8 +19,6 @@ const FAILOVER_DELAY_MAX: Duration = Duration::from_millis(100);
 /// In a longer outage, the mean delay is the time since the first failure or the last new map, divided by this.
 const OUTAGE_DELAY_DIVISOR: u32 = 16;
 const OUTAGE_DELAY_MAX: Duration = Duration::from_secs(2);
-/// A new map restarts the timeout of an operation, during this many timeouts after its last progress.
-const MAP_RESTART_TIMEOUT_COUNT: u32 = 4;
 /// Each retry after `NoSpace` sends the data again, so it waits longer than others.
 const NO_SPACE_DELAY: Duration = Duration::from_millis(400);
 
@@ -104,8 +103,10 @@ pub(crate) struct Retrier<'a> {
     /// The start of the operation, or its last progress.
     start_time: Duration,
     last_error: Option<Error>,
-    /// The highest version that was known at a failure.
-    map_version: MapVersion,
+    /// The session's active time and queue time when the last attempt began, until its failure is counted.
+    attempt_start: Option<(Duration, Duration)>,
+    /// The queue time of the failed attempts since the last progress.
+    queue_duration: Duration,
     /// When the last repetition of the attempt began.
     retry_time: Option<Instant>,
     _activity: Activity<'a>,
@@ -121,7 +122,8 @@ impl<'a> Retrier<'a> {
             schedule,
             start_time,
             last_error: None,
-            map_version: MapVersion(0),
+            attempt_start: None,
+            queue_duration: Duration::ZERO,
             retry_time: None,
             _activity: session.begin_activity(),
         }
@@ -131,11 +133,13 @@ impl<'a> Retrier<'a> {
     pub fn record_progress(&mut self) {
         self.schedule = RetrySchedule::new(self.schedule.operation, self.schedule.timeout);
         self.start_time = self.session.shared.watchdog.get_active_time();
+        (self.attempt_start, self.queue_duration) = (None, Duration::ZERO);
     }
 
     /// Runs one attempt. A repeated attempt gets only the rest of the operation's timeout, unless the pool progresses.
-    pub async fn run_attempt<T>(&self, attempt: impl Future<Output = Result<T, TimedOut>>) -> Result<T, TimedOut> {
-        let mut attempt = pin!(attempt);
+    pub async fn run_attempt<T>(&mut self, attempt: impl Future<Output = Result<T, TimedOut>>) -> Result<T, TimedOut> {
+        let (mut attempt, watchdog) = (pin!(attempt), &self.session.shared.watchdog);
+        self.attempt_start = Some((watchdog.get_active_time(), watchdog.get_queue_time()));
         let Some(last_error) = &self.last_error else { return attempt.await };
         loop {
             tokio::select! {
@@ -146,9 +150,9 @@ impl<'a> Retrier<'a> {
         }
     }
 
-    /// Unlike the schedule, this includes the time for which the first attempt waited.
+    /// Unlike the schedule, this also ends an attempt.
     fn check_stall(&self, last_error: &Error) -> Result<(), TimedOut> {
-        match self.session.shared.watchdog.get_stall_duration(self.start_time) > self.session.get_extended_timeout() {
+        match self.session.shared.watchdog.get_stall_duration(self.start_time) > self.schedule.timeout {
             true => Err(self.schedule.describe_timeout(last_error)),
             false => Ok(()),
         }
@@ -161,22 +165,38 @@ impl<'a> Retrier<'a> {
         }
     }
 
+    /// Counts the last attempt towards the timeout. Its queue time counts only if it ended in a refusal.
+    fn count_attempt(&mut self, is_refused: bool) {
+        let Some((start_time, start_queue_time)) = self.attempt_start.take() else { return };
+        self.schedule.first_failure_time.get_or_insert(start_time);
+        if !is_refused {
+            let (watchdog, old_duration) = (&self.session.shared.watchdog, self.queue_duration);
+            let added_duration =
+                (watchdog.get_queue_time() - start_queue_time).min(watchdog.get_active_time() - start_time);
+            self.queue_duration = limit_deduction(old_duration + added_duration, self.schedule.timeout);
+            self.exclude_duration(self.queue_duration - old_duration);
+        }
+    }
+
     /// Returns when an attempt that failed under `attempt_version` should be repeated, or fails if it should not.
     pub async fn back_off(&mut self, attempt_version: MapVersion, error: Error) -> Result<()> {
         let shared = &*self.session.shared;
         let required_version = if let Error::StaleMap { current } = error { current } else { MapVersion(0) };
-        // The failures under an older map say nothing about this one, and the attempts since may have waited in queues that
-        // advanced. `check_stall` still ends the operation if the pool serves nothing.
-        let version = required_version.max(shared.maps.get_version());
-        let duration = shared.watchdog.get_active_time().saturating_sub(self.start_time);
-        if version > self.map_version && duration / MAP_RESTART_TIMEOUT_COUNT < shared.options.timeout {
-            (self.map_version, self.schedule.first_failure_time) = (version, None);
+        if is_transient(&error) {
+            let is_same_map = shared.maps.get_version() == attempt_version;
+            self.count_attempt(
+                matches!(error, Error::GroupNotReady { .. }) || is_same_map && matches!(error, Error::Unavailable(_)),
+            );
         }
+        // An unrelated new map must not replace the cause in the timeout error.
+        let cause = self.last_error.take().filter(|last| is_transient(last) && matches!(error, Error::StaleMap { .. }));
+        let error = cause.unwrap_or(error);
         loop {
             let now = shared.watchdog.get_active_time();
-            self.schedule.timeout = self.session.get_extended_timeout();
             let mut delay = self.schedule.handle_failure(now, &error, draw_random_number())?;
             if is_transient(&error) {
+                // Without maps, the operation would repeat its attempt at a failed server.
+                shared.maps.check_permission()?;
                 self.check_stall(&error)?;
                 // The delay only bounds the rate of attempts. After one that took long to fail, as in a partition, it
                 // would be a gap in which the end of the partition goes unnoticed.

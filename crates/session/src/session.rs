@@ -94,7 +94,7 @@ impl Session {
     }
 
     fn new(credential: Credential, seeds: Vec<String>, options: SessionOptions, clock: Option<SharedClock>) -> Self {
-        let control_connector = Connector::new(credential.clone());
+        let control_connector = Connector::for_any_server(credential.clone());
         let shared = Shared {
             runtime: Handle::current(),
             events: Notify::new(),

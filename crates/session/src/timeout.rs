@@ -1,62 +1,25 @@
-//! Extends a session's timeout while answers arrive late.
+//! Measures *queue time*: the active time in which some request of the session waited, and then made progress.
 //!
 //! A saturated link loses packets at random, so of 100,000 connections a few stay silent for far longer than the others.
-//! A failed server gives no late answers, so it extends nothing.
+//! Silence during queue time therefore does not count towards a timeout. A failed server or group causes no queue time.
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 
-use crate::Session;
+/// A shorter wait is no sign of a queue.
+pub(crate) const QUEUE_WAIT_MIN: Duration = Duration::from_secs(1);
+/// The queue time that one operation may deduct is at most this many timeouts, because other operations can keep a session
+/// in queues while this one waits for a failed server.
+const DEDUCTED_TIMEOUT_COUNT_MAX: u32 = 3;
 
-/// An answer is late if its connection has been silent for this long.
-const LATE_ANSWER_DELAY_MIN: Duration = Duration::from_secs(1);
-/// A late answer adds this many times its delay.
-const DELAY_FACTOR: u32 = 12;
-/// The extension is at most this many times the configured timeout.
-const EXTENSION_TIMEOUT_COUNT_MAX: u32 = 2;
-
-/// The extension, and the time of the answer that caused it.
-#[derive(Default)]
-pub(crate) struct TimeoutExtension(Mutex<Option<(Duration, Instant)>>);
-
-impl TimeoutExtension {
-    pub fn record_answer(&self, delay: Duration, timeout: Duration) {
-        let extension = delay.saturating_mul(DELAY_FACTOR).min(timeout.saturating_mul(EXTENSION_TIMEOUT_COUNT_MAX));
-        if delay >= LATE_ANSWER_DELAY_MIN && extension >= self.get_extension(timeout) {
-            *self.0.lock() = Some((extension, Instant::now()));
-        }
-    }
-
-    /// An extension is constant for one extended timeout, and then falls by one second per second.
-    fn get_extension(&self, timeout: Duration) -> Duration {
-        let Some((extension, answer_time)) = *self.0.lock() else { return Duration::ZERO };
-        extension.saturating_sub(answer_time.elapsed().saturating_sub(timeout.saturating_add(extension)))
-    }
+/// Returns by how much a wait of `wait_duration` increases the queue time, if the previous one ended `gap` earlier.
+pub(crate) fn compute_added_queue_time(wait_duration: Duration, gap: Duration) -> Duration {
+    // A longer wait without any progress is a suspension of this process, or a request such as a scrub.
+    wait_duration.min(gap).min(RECONNECT_TIMEOUT)
 }
 
-impl Session {
-    /// Returns for how long an operation may make no progress.
-    pub(crate) fn get_extended_timeout(&self) -> Duration {
-        let timeout = self.shared.options.timeout;
-        timeout.saturating_add(self.shared.watchdog.timeout_extension.get_extension(timeout))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn late_answers_extend_the_timeout_within_a_bound_and_expire() {
-        let (extension, timeout) = (TimeoutExtension::default(), Duration::from_secs(30));
-        for (delay_milliseconds, elapsed_seconds, expected_seconds) in
-            [(999, 0, 0), (2000, 0, 24), (1000, 54, 24), (0, 10, 14), (600_000, 90, 60), (0, 60, 0)]
-        {
-            extension.record_answer(Duration::from_millis(delay_milliseconds), timeout);
-            tokio::time::advance(Duration::from_secs(elapsed_seconds)).await;
-            assert_eq!(extension.get_extension(timeout).as_secs(), expected_seconds);
-        }
-    }
+/// Returns how much of an operation's `queue_duration` does not count towards its `timeout`.
+pub(crate) fn limit_deduction(queue_duration: Duration, timeout: Duration) -> Duration {
+    queue_duration.min(timeout.saturating_mul(DEDUCTED_TIMEOUT_COUNT_MAX))
 }

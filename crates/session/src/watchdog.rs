@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::timeouts::REPORT_TIMEOUT;
+use epochstore_protocol::timeouts::{PROGRESS_INTERVAL_MAX, REPORT_TIMEOUT};
 use epochstore_protocol::{MapVersion, ServerEntry, ServerId};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::Session;
 use crate::map_check::MapCheck;
 use crate::session::Shared;
-use crate::timeout::TimeoutExtension;
+use crate::timeout::{QUEUE_WAIT_MIN, compute_added_queue_time};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// A session that was idle may have an old map that lists failed servers. It fetches the map if a request is unanswered
@@ -27,7 +27,8 @@ const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
 /// A server that has been silent for this long is lagging: stripes that wait only for it leave the in-flight budget.
 /// It need not have failed. A leader that holds a commit for a paused backup is silent too.
 pub(crate) const LAG_TIMEOUT: Duration = Duration::from_millis(150);
-/// A server that has been silent for this long is suspected, or disconnected if the map says that it is unreachable.
+/// A server that has been silent for this long is suspected, or disconnected if the map says that it is unreachable, or
+/// if the session may no longer fetch maps.
 pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
@@ -46,12 +47,17 @@ pub(crate) struct Watchdog {
     is_running: AtomicBool,
     lagging_servers: RwLock<LaggingServers>,
     pub map_check: MapCheck,
-    pub timeout_extension: TimeoutExtension,
+    queue_milliseconds: AtomicU64,
 }
 
 impl Watchdog {
     pub fn get_active_time(&self) -> Duration {
         Duration::from_millis(self.active_milliseconds.load(Ordering::Relaxed))
+    }
+
+    /// See [`crate::timeout`].
+    pub fn get_queue_time(&self) -> Duration {
+        Duration::from_millis(self.queue_milliseconds.load(Ordering::Relaxed))
     }
 
     /// Returns for how long no holder or leader has served a request, counted from `start_time` at the earliest.
@@ -116,7 +122,7 @@ impl Session {
 
     async fn run_watchdog(self) {
         let watchdog = &self.shared.watchdog;
-        let mut last_tick_time = Instant::now();
+        let (mut last_tick_time, mut queue_gap) = (Instant::now(), Duration::ZERO);
         sleep(FIRST_CHECK_DELAY).await;
         self.check_first_requests();
         loop {
@@ -125,12 +131,16 @@ impl Session {
             let tick_duration = (now - std::mem::replace(&mut last_tick_time, now)).min(TICK_DURATION_MAX);
             watchdog.active_milliseconds.fetch_add(tick_duration.as_millis() as u64, Ordering::Relaxed);
             let answer_delay = self.shared.data_connections.take_longest_answer_delay();
-            watchdog.timeout_extension.record_answer(answer_delay, self.shared.options.timeout);
+            let is_reported = self.shared.data_connections.take_progress_report();
+            let wait_duration = if is_reported { answer_delay.max(PROGRESS_INTERVAL_MAX) } else { answer_delay };
+            queue_gap += tick_duration;
+            if wait_duration >= QUEUE_WAIT_MIN {
+                let added_time = compute_added_queue_time(wait_duration, std::mem::take(&mut queue_gap));
+                watchdog.queue_milliseconds.fetch_add(added_time.as_millis() as u64, Ordering::Relaxed);
+                watchdog.record_progress();
+            }
             if watchdog.try_stop() {
                 return;
-            }
-            if self.shared.data_connections.take_progress_report() {
-                watchdog.record_progress();
             }
             self.check_connections();
             self.check_map_version();
@@ -163,7 +173,10 @@ impl Session {
             if unresponsive_time >= LAG_TIMEOUT {
                 lagging_servers.push(server);
             }
-            if unresponsive_time >= SUSPICION_TIMEOUT && entry.is_reachable() {
+            if unresponsive_time >= SUSPICION_TIMEOUT
+                && entry.is_reachable()
+                && self.shared.maps.check_permission().is_ok()
+            {
                 suspects.extend(map.get_instance(server).map(|instance| (instance, unresponsive_time)));
             } else if unresponsive_time >= SUSPICION_TIMEOUT {
                 self.shared.data_connections.close_connections(&entry.address);

@@ -5,6 +5,7 @@
 
 mod requests;
 mod simulated;
+mod tunnel;
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, HistoryStamp, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request, Response, Result, decode,
+    Error, HistoryStamp, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, PoolMap, Request, Response, Result, decode,
 };
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
@@ -27,20 +28,19 @@ use tokio::time::{Instant, timeout};
 use self::requests::{OutstandingRequests, ReplySender};
 use self::simulated::SIMULATED_NETWORK;
 pub use self::simulated::{SimulatedConnection, SimulatedNetwork, set_simulated_network};
+use self::tunnel::TunnelRoutes;
 use crate::buffer_pool::BufferPool;
 use crate::credential::Credential;
 use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
-use crate::dial::connect_stream;
+use crate::dial::connect_address;
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
-use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
+use crate::handshake::{Destination, HANDSHAKE_TIMEOUT, authenticate_server};
 use crate::link::{GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
-use crate::resolver::{refresh_address, resolve_address};
+use crate::resolver::refresh_address;
 use crate::socket::{acknowledge_received_bytes, bound_retransmission_timeout, convert_io_error, measure_receive_age};
 
-/// Long enough for the kernel to back off. Redialling sooner keeps a congested link full of SYNs whose answers come too late.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Further requests on a connection fail with `Error::Unavailable`.
 const OUTSTANDING_REQUEST_COUNT_MAX: usize = 1 << 20;
 /// A notification is discarded while this many bytes of frames without payload are queued.
@@ -72,13 +72,21 @@ struct ConnectionTable {
 struct Dialer {
     credential: Credential,
     pool: Arc<BufferPool>,
-    /// Whether any server has accepted the credential.
-    is_credential_verified: AtomicBool,
-    /// The highest stamp in any handshake.
-    history: Arc<Mutex<Option<HistoryStamp>>>,
+    is_any_server_accepted: bool,
+    siblings: Arc<SiblingState>,
     is_progress_reported: AtomicBool,
     write_backlog_time: Mutex<Option<Instant>>,
     longest_answer_delay_milliseconds: AtomicU64,
+}
+
+/// What a connector shares with its siblings.
+#[derive(Default)]
+struct SiblingState {
+    /// Whether any server has accepted the credential.
+    is_credential_verified: AtomicBool,
+    /// The highest stamp in any handshake.
+    history: Mutex<Option<HistoryStamp>>,
+    tunnel_routes: TunnelRoutes,
 }
 
 struct Connection {
@@ -93,7 +101,6 @@ struct RequestTable {
     outstanding: OutstandingRequests,
     /// The later of the last received byte and the time at which `outstanding` became non-empty.
     wait_start_time: Instant,
-    last_request_time: Instant,
     failure: Option<Failure>,
 }
 
@@ -108,27 +115,33 @@ enum Failure {
 }
 
 impl Connector {
-    /// Returns a connector that spawns its tasks on the current tokio runtime.
+    /// Returns a connector that spawns its tasks on the current tokio runtime. A request reaches only the server that
+    /// advertises its address, even if another one has that IP address.
     pub fn new(credential: Credential) -> Self {
-        Self::with_history(credential, Arc::default())
+        Self::with_siblings(credential, false, Arc::default())
+    }
+
+    /// Like [`Self::new`], for requests that any server of the pool can answer. An address may be an alias.
+    pub fn for_any_server(credential: Credential) -> Self {
+        Self::with_siblings(credential, true, Arc::default())
     }
 
     /// Returns the newest state of the pool that a server has reported in a handshake.
     pub fn get_history_stamp(&self) -> Option<HistoryStamp> {
-        *self.0.dialer.history.lock()
+        *self.0.dialer.siblings.history.lock()
     }
 
-    /// Returns a connector with connections of its own. Both refuse a pool that lacks the history that either has seen.
+    /// Like [`Self::new`], but both connectors refuse a pool that lacks the history that either has seen.
     pub fn create_sibling(&self) -> Self {
-        Self::with_history(self.0.dialer.credential.clone(), self.0.dialer.history.clone())
+        Self::with_siblings(self.0.dialer.credential.clone(), false, self.0.dialer.siblings.clone())
     }
 
-    fn with_history(credential: Credential, history: Arc<Mutex<Option<HistoryStamp>>>) -> Self {
+    fn with_siblings(credential: Credential, is_any_server_accepted: bool, siblings: Arc<SiblingState>) -> Self {
         let dialer = Dialer {
-            history,
+            is_any_server_accepted,
+            siblings,
             credential,
             pool: BufferPool::new(),
-            is_credential_verified: AtomicBool::new(false),
             is_progress_reported: AtomicBool::new(false),
             write_backlog_time: Mutex::default(),
             longest_answer_delay_milliseconds: AtomicU64::new(0),
@@ -139,6 +152,11 @@ impl Connector {
             next_request_id: AtomicU64::new(1),
             connections: RwLock::default(),
         }))
+    }
+
+    /// Lets this connector and its siblings reach a server of `map` through another, if they cannot connect to it.
+    pub fn set_tunnel_map(&self, map: Arc<PoolMap>) {
+        self.0.dialer.siblings.tunnel_routes.map.send_replace(Some(map));
     }
 
     /// Queues a request at once, from any thread. A payload leaves when the server grants it, unless it is small or
@@ -205,7 +223,8 @@ impl Connector {
         self.0.dialer.is_progress_reported.swap(false, Ordering::Relaxed)
     }
 
-    /// Returns a lower bound of the longest time that any answer since the last call has taken to begin.
+    /// Returns the longest wait that has ended in progress since the last call: in a connect, a grant, a successful reply,
+    /// or further bytes of a reply.
     pub fn take_longest_answer_delay(&self) -> Duration {
         Duration::from_millis(self.0.dialer.longest_answer_delay_milliseconds.swap(0, Ordering::Relaxed))
     }
@@ -253,7 +272,6 @@ impl Connection {
         let requests = RequestTable {
             outstanding: OutstandingRequests::default(),
             wait_start_time: Instant::now(),
-            last_request_time: Instant::now(),
             failure: None,
         };
         Self {
@@ -281,9 +299,8 @@ impl Connection {
             Ok(frame) => frame,
             Err(error) => return drop(sender.send(Err(error))),
         };
-        requests.last_request_time = Instant::now();
         if requests.outstanding.count_requests() == 0 {
-            requests.wait_start_time = requests.last_request_time;
+            requests.wait_start_time = Instant::now();
         }
         if is_announced {
             requests.outstanding.add_announcement(request_id, sender, payload);
@@ -364,7 +381,7 @@ impl ConnectionTask {
     }
 
     fn classify_error(&self, error: Error) -> Failure {
-        let is_verified = self.dialer.is_credential_verified.load(Ordering::Relaxed);
+        let is_verified = self.dialer.siblings.is_credential_verified.load(Ordering::Relaxed);
         match error {
             Error::PermissionDenied(reason) | Error::Malformed(reason) if !is_verified => Failure::Refused(reason),
             Error::VersionMismatch(reason) if !is_verified => Failure::VersionMismatch(reason),
@@ -379,56 +396,57 @@ impl ConnectionTask {
         }
         let _permits = (OPEN_SOCKETS.add_socket(), LASTING_SOCKETS.add_socket());
         // Boxed, so that an idle connection does not keep the handshake's state.
-        let mut stream = Box::pin(self.open_stream()).await?;
+        let opened = Box::pin(self.open_stream_or_tunnel()).await;
+        let (mut stream, proxy) = opened.inspect_err(|_| refresh_address(&self.connection.address))?;
         let (read_half, write_half) = stream.split();
         let (outbox, stream) = (&self.connection.outbox, write_half.as_ref());
         tokio::select! {
             biased;
             Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.pool, None), stream) => Err(error),
             result = outbox.send_frames(stream, |_| (), || async { stream.writable().await.map_err(convert_io_error) }) => result,
+            error = self.dialer.siblings.tunnel_routes.wait_for_proxy_failure(proxy) => Err(error),
         }
     }
 
-    async fn open_stream(&self) -> Result<TcpStream> {
-        let socket_addresses = resolve_address(&self.connection.address).await.map_err(convert_io_error)?;
-        let connect_time = std::time::Instant::now();
-        let connect =
-            timeout(CONNECT_TIMEOUT, connect_stream(&socket_addresses, self.dialer.credential.claims.role)).await;
-        if !matches!(connect, Ok(Ok(_))) {
-            refresh_address(&self.connection.address);
+    async fn open_stream(&self, proxy_address: Option<&str>) -> Result<TcpStream> {
+        let (address, credential) = (self.connection.address.as_str(), &self.dialer.credential);
+        let (mut stream, connect_time) =
+            connect_address(proxy_address.unwrap_or(address), credential.claims.role).await?;
+        if proxy_address.is_none() {
+            let mut requests = self.connection.requests.lock();
+            self.record_answer(requests.outstanding.find_first_send_time());
+            requests.wait_start_time = Instant::now();
         }
-        let connect = connect.map_err(|_| Error::Io(format!("no TCP connection within {CONNECT_TIMEOUT:?}")))?;
-        let mut stream = connect.map_err(convert_io_error)?;
-        // A connect to a closed local port in the ephemeral range can reach its own socket.
-        if stream.local_addr().ok() == stream.peer_addr().ok() {
-            return Err(convert_io_error(std::io::ErrorKind::ConnectionRefused.into()));
-        }
-        let known_history = *self.dialer.history.lock();
-        let handshake = authenticate_server(
-            &mut stream,
-            &self.dialer.credential,
-            &self.connection.address,
-            connect_time,
-            known_history,
-        );
+        let known_history = *self.dialer.siblings.history.lock();
+        let destination =
+            Destination { is_any_server_accepted: self.dialer.is_any_server_accepted, ..Destination::new(address) };
+        let handshake = async {
+            if let Some(proxy_address) = proxy_address {
+                let proxy = Destination { tunnel_address: Some(address), ..Destination::new(proxy_address) };
+                authenticate_server(&mut stream, credential, proxy, connect_time, known_history).await?;
+            }
+            authenticate_server(&mut stream, credential, destination, connect_time, known_history).await
+        };
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await;
         let stamp = handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
-        let mut history = self.dialer.history.lock();
+        let mut history = self.dialer.siblings.history.lock();
         *history = stamp.max(*history);
         crate::dial::record_handshake(connect_time.elapsed());
         bound_retransmission_timeout(&stream, connect_time.elapsed());
-        self.dialer.is_credential_verified.store(true, Ordering::Relaxed);
+        self.dialer.siblings.is_credential_verified.store(true, Ordering::Relaxed);
         Ok(stream)
     }
 
     async fn receive_replies(&self, mut reader: FrameReader<'_>, stream: &TcpStream) -> Result<Infallible> {
         let mut unacknowledged_bytes = 0;
         // The handshake is the answer for which the first request has waited.
-        let first_request_id = self.connection.requests.lock().outstanding.find_first_request_id();
-        self.record_answer(first_request_id);
+        self.record_answer(self.connection.requests.lock().outstanding.find_first_send_time());
+        let mut partial_frame_time = None;
         loop {
-            let mut next_frame = reader.take_frame()?;
-            self.record_answer(next_frame.as_ref().map(|frame| frame.request_id));
+            let (mut next_frame, now) = (reader.take_frame()?, Instant::now());
+            self.connection.requests.lock().wait_start_time = now;
+            partial_frame_time = partial_frame_time.or(Some(now)).filter(|_| next_frame.is_none());
+            self.record_answer(partial_frame_time);
             while let Some(frame) = next_frame {
                 unacknowledged_bytes += frame.payload_bytes;
                 self.complete_request(frame, stream)?;
@@ -443,15 +461,12 @@ impl ConnectionTask {
         }
     }
 
-    fn record_answer(&self, request_id: Option<u64>) {
-        let (requests, now) = (&mut *self.connection.requests.lock(), Instant::now());
-        // An answer without a known request may be a prompt one to the last, while the server holds earlier ones.
-        let send_time =
-            request_id.and_then(|id| requests.outstanding.get_send_time(id)).unwrap_or(requests.last_request_time);
-        let start_time = std::mem::replace(&mut requests.wait_start_time, now).max(send_time);
-        let delay_milliseconds = (now - start_time).as_millis() as u64;
-        if delay_milliseconds > 0 && requests.outstanding.count_requests() > 0 {
-            self.dialer.longest_answer_delay_milliseconds.fetch_max(delay_milliseconds, Ordering::Relaxed);
+    fn record_answer(&self, start_time: Option<Instant>) {
+        let delay_milliseconds = start_time.map_or(0, |time| time.elapsed().as_millis() as u64);
+        let longest = &self.dialer.longest_answer_delay_milliseconds;
+        // The test keeps the cache line shared between threads.
+        if delay_milliseconds > longest.load(Ordering::Relaxed) {
+            longest.fetch_max(delay_milliseconds, Ordering::Relaxed);
         }
     }
 
@@ -470,11 +485,17 @@ impl ConnectionTask {
                 self.connection.outbox.push_frame(EncodedFrame::new(FrameKind::Probe, 0, &(), Payload::new())?, ());
                 return Ok(());
             }
-            FrameKind::Grant => return self.connection.handle_grant(frame.request_id, decode(frame.message)?, stream),
+            FrameKind::Grant => {
+                self.record_answer(self.connection.requests.lock().outstanding.get_send_time(frame.request_id));
+                return self.connection.handle_grant(frame.request_id, decode(frame.message)?, stream);
+            }
             FrameKind::Refusal => return Err(decode(frame.message)?),
             kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),
         };
-        let sender = self.connection.requests.lock().outstanding.remove_request(frame.request_id);
+        let mut requests = self.connection.requests.lock();
+        self.record_answer(requests.outstanding.get_send_time(frame.request_id).filter(|_| result.is_ok()));
+        let sender = requests.outstanding.remove_request(frame.request_id);
+        drop(requests);
         let sender =
             sender.ok_or_else(|| Error::Malformed(format!("reply to unknown request {}", frame.request_id)))?;
         if !sender.is_closed() {

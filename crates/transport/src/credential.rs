@@ -4,11 +4,15 @@
 //! recompute any secret from the public claims alone, with no table and no request to another server.
 
 use std::fmt;
+use std::sync::{Arc, OnceLock};
 
+use ed25519_dalek::VerifyingKey;
 use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, draw_random_bytes, encode};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
+
+use crate::signature::share_public_key;
 
 pub(crate) const SECRET_BYTES: usize = 32;
 const DATAGRAM_TAG_BYTES: usize = 16;
@@ -22,6 +26,7 @@ pub(crate) enum Purpose {
     Datagram = 4,
     ClientId = 5,
     ContainerBinding = 6,
+    SigningKey = 7,
 }
 
 /// An HMAC-SHA-256 key.
@@ -91,6 +96,8 @@ pub struct Credential {
     pub(crate) issuer: Option<Claims>,
     pub(crate) container_nonce: Option<u64>,
     pub(crate) secret: Secret,
+    /// Verifies the servers' signatures. Clones share it, so all keep the key from the first handshake of any.
+    pub(crate) public_key: Arc<OnceLock<VerifyingKey>>,
 }
 
 impl fmt::Debug for Credential {
@@ -104,7 +111,13 @@ impl Credential {
     pub fn generate_pool() -> Self {
         let pool = PoolId(u128::from_le_bytes(generate_random_bytes()));
         let claims = Claims { pool, id: generate_credential_id(), role: Role::Server, expiry_unix_seconds: None };
-        Self { claims, issuer: None, container_nonce: None, secret: Secret(generate_random_bytes()) }
+        Self {
+            claims,
+            issuer: None,
+            container_nonce: None,
+            secret: Secret(generate_random_bytes()),
+            public_key: Arc::default(),
+        }
     }
 
     /// Returns a new credential with fewer rights, without contacting the pool.
@@ -179,6 +192,7 @@ impl Credential {
             claims,
             issuer,
             container_nonce: None,
+            public_key: share_public_key(self.get_public_key()),
             secret: Secret(self.secret.compute_tag(Purpose::Derivation, &encode(&claims))),
         })
     }

@@ -4,16 +4,19 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use epochstore_protocol::{Backoff, Role};
+use epochstore_protocol::{Backoff, Error, Result, Role};
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::socket::{delay_acknowledgments, set_options};
+use crate::resolver::resolve_address;
+use crate::socket::{convert_io_error, delay_acknowledgments, set_options};
 
+/// Long enough for the kernel to back off. Redialling sooner keeps a congested link full of SYNs whose answers come too late.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The kernel repeats a lost SYN only after 1 s. A second attempt starts after the minimum, and is replaced at
 /// intervals that double up to the maximum. That at most doubles the SYNs of a connect that takes several seconds.
 const ATTEMPT_INTERVAL_MIN: Duration = Duration::from_millis(250);
@@ -34,12 +37,25 @@ pub(crate) fn record_handshake(duration: Duration) {
     LAST_HANDSHAKE_MILLISECONDS.store(duration.as_millis() as u64, Ordering::Relaxed);
 }
 
-fn get_congestion_factor() -> u32 {
+pub(crate) fn get_congestion_factor() -> u32 {
     (LAST_HANDSHAKE_MILLISECONDS.load(Ordering::Relaxed) / CALM_HANDSHAKE_MILLISECONDS).clamp(1, 8) as u32
 }
 
-/// Connects on behalf of a process whose credential has `role`.
-pub(crate) async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpStream> {
+/// Connects on behalf of a process whose credential has `role`. Also returns the time before the first attempt.
+pub(crate) async fn connect_address(address: &str, role: Role) -> Result<(TcpStream, Instant)> {
+    let socket_addresses = resolve_address(address).await.map_err(convert_io_error)?;
+    let connect_time = Instant::now();
+    let connect = timeout(CONNECT_TIMEOUT, connect_stream(&socket_addresses, role)).await;
+    let connect = connect.map_err(|_| Error::Io(format!("no TCP connection within {CONNECT_TIMEOUT:?}")))?;
+    let stream = connect.map_err(convert_io_error)?;
+    // A connect to a closed local port in the ephemeral range can reach its own socket.
+    if stream.local_addr().ok() == stream.peer_addr().ok() {
+        return Err(convert_io_error(io::ErrorKind::ConnectionRefused.into()));
+    }
+    Ok((stream, connect_time))
+}
+
+async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpStream> {
     let stream = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_first_address(addresses)).await?;
     if role == Role::Server
         && let Err(error) = SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))

@@ -1,8 +1,8 @@
 //! Framing, connections, authentication and authorization.
 //!
 //! A [`Connector`] multiplexes requests over one TCP connection per address, and [`serve`] passes them to a
-//! [`Service`]. Both ends prove knowledge of the client's [`Credential`] when the connection opens, and every request
-//! then passes [`authorize`].
+//! [`Service`]. Both ends prove knowledge of the client's [`Credential`] when the connection opens, the server signs its
+//! address, and every request then passes [`authorize`].
 //!
 //! Each connection is one task. It moves many frames per system call, never copies a payload that it sends, and owns
 //! no buffer while it is idle. See `journal/transport.md` for measurements and `docs/security.md` for the threat model.
@@ -24,6 +24,7 @@ mod reader;
 mod resolver;
 mod responder;
 mod server;
+mod signature;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -4,11 +4,13 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 
+use ed25519_dalek::VerifyingKey;
 use encoding_rs_io::DecodeReaderBytes;
 use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, describe_io_error};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Credential, SECRET_BYTES, Secret};
+use crate::signature::share_public_key;
 
 /// Longer files are refused. This holds the addresses of the largest pool.
 const POOL_FILE_BYTES_MAX: u64 = 4 << 20;
@@ -30,6 +32,8 @@ struct Document {
     servers: Vec<String>,
     secret: String,
     container_nonce: Option<String>,
+    /// Files of release 0.4.0 lack it.
+    public_key: Option<String>,
     credential: ClaimsTable,
     issuer: Option<ClaimsTable>,
 }
@@ -82,6 +86,7 @@ impl PoolFile {
             servers: self.servers.clone(),
             secret: hex::encode(self.credential.secret.0),
             container_nonce: self.credential.container_nonce.map(|nonce| hex::encode(nonce.to_be_bytes())),
+            public_key: self.credential.get_public_key().map(hex::encode),
             credential: ClaimsTable::new(self.credential.claims),
             issuer: self.credential.issuer.map(ClaimsTable::new),
         };
@@ -109,6 +114,7 @@ impl PoolFile {
             claims: document.credential.parse_claims(pool)?,
             issuer: document.issuer.map(|issuer| issuer.parse_claims(pool)).transpose()?,
             secret: Secret(parse_hexadecimal::<SECRET_BYTES>("secret", &document.secret)?),
+            public_key: share_public_key(document.public_key.as_deref().map(parse_public_key).transpose()?),
         };
         Ok(Self { servers: document.servers, credential })
     }
@@ -136,6 +142,11 @@ impl ClaimsTable {
         let id = CredentialId(u64::from_be_bytes(parse_hexadecimal("id", &self.id)?));
         Ok(Claims { pool, id, role, expiry_unix_seconds: self.expiry_unix_seconds })
     }
+}
+
+fn parse_public_key(text: &str) -> Result<VerifyingKey, String> {
+    VerifyingKey::from_bytes(&parse_hexadecimal("public_key", text)?)
+        .map_err(|_| "`public_key` is not an Ed25519 key".to_owned())
 }
 
 fn parse_hexadecimal<const LENGTH: usize>(key: &str, text: &str) -> Result<[u8; LENGTH], String> {

@@ -7,6 +7,7 @@ mod connection;
 mod deliveries;
 mod liveness;
 mod peer_class;
+mod proxy;
 mod service;
 
 use std::convert::Infallible;
@@ -16,6 +17,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ed25519_dalek::SigningKey;
 use epochstore_protocol::{Error, Result, Role};
 use foldhash::fast::FixedState;
 use tokio::net::{TcpListener, TcpStream};
@@ -52,6 +54,7 @@ const CLIENT_LINK_WEIGHTS: LinkWeights = LinkWeights { ingress: 1, egress: 4 };
 pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, service: Arc<S>) {
     let open_file_limit = get_open_file_limit();
     let server = Arc::new(Server {
+        signing_key: credential.derive_signing_key(),
         credential,
         service,
         listen_time: Instant::now(),
@@ -76,6 +79,7 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
 
 struct Server<S> {
     credential: Credential,
+    signing_key: SigningKey,
     service: Arc<S>,
     listen_time: Instant,
     pool: Arc<BufferPool>,
@@ -138,7 +142,8 @@ impl<S: Service> Server<S> {
         let accept_time = Instant::now();
         // Boxed, so that an idle connection does not keep the handshake's state.
         let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
-            Ok(identity) => {
+            Ok((identity, Some(address))) => Box::pin(self.serve_tunnel(&mut stream, identity, &address)).await,
+            Ok((identity, None)) => {
                 bound_retransmission_timeout(&stream, accept_time.elapsed());
                 self.serve_connection(&mut stream, peer, identity).await
             }
@@ -150,11 +155,16 @@ impl<S: Service> Server<S> {
         }
     }
 
-    async fn run_handshake(&self, stream: &mut TcpStream, _permit: OwnedSemaphorePermit) -> Result<Identity> {
+    async fn run_handshake(
+        &self,
+        stream: &mut TcpStream,
+        _permit: OwnedSemaphorePermit,
+    ) -> Result<(Identity, Option<String>)> {
         let endpoint = Endpoint::new(stream, self.service.get_advertised_address(), self.listen_time)?;
-        let handshake = self
-            .handshakes
-            .wait_for_peer(|| 1, authenticate_client(stream, &self.credential, endpoint, &*self.service));
+        let handshake = self.handshakes.wait_for_peer(
+            || 1,
+            authenticate_client(stream, &self.credential, &self.signing_key, endpoint, &*self.service),
+        );
         let timeout_error = |_| Error::Unavailable(format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timeout_error)?
     }

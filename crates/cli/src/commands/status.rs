@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
-use epochstore_client::{ContainerSpace, Error, Health, PoolStatus, ServerId, ServerSummary};
+use epochstore_client::{ContainerSpace, Error, Health, Pool, PoolStatus, ServerId, ServerSummary, SessionOptions};
 use indicatif::HumanDuration;
 
 use crate::context::Context;
@@ -30,7 +30,9 @@ pub struct Arguments {
 }
 
 pub async fn run_command(context: &Context, arguments: Arguments) -> Result<()> {
-    let pool = context.connect_pool().await?;
+    // That no server answers is a result, which monitoring needs at once.
+    let options = SessionOptions { is_connect_retried: false, ..Default::default() };
+    let pool = Pool::connect_with(context.load_pool_file()?, options).await?;
     let is_redrawn = arguments.watch && !arguments.json && io::stdout().is_terminal();
     let prefix = if is_redrawn { CLEAR_SCREEN } else { "" };
     loop {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{Backoff, Result, ServerId, ServerInstance, draw_random_id};
-use epochstore_transport::resolve_address;
+use epochstore_transport::{refresh_address, resolve_address};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::delays::{ANSWER_DELAY_MAX, Delays, RESPONSE_TIMEOUT_MIN};
-use super::{FailureKind, choose_peers};
+use super::{FailureKind, choose_peers, find_instance};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
@@ -141,6 +141,8 @@ async fn examine_server(
 pub(super) async fn wait_for_refusal(address: &str) {
     let mut backoff = Backoff::new(CONNECT_DELAY_MIN, CONNECT_DELAY_MAX);
     loop {
+        // The server may be silent because its name now has another IP address.
+        refresh_address(address);
         let connect = async { TcpStream::connect(&resolve_address(address).await?[..]).await };
         if let Ok(Err(error)) = timeout(CONNECT_DELAY_MAX, connect).await
             && error.kind() == ErrorKind::ConnectionRefused
@@ -151,12 +153,12 @@ pub(super) async fn wait_for_refusal(address: &str) {
     }
 }
 
-/// Returns whether the server answers a request on a new connection.
+/// Returns whether the map's instance of the server answers a request on a new connection.
 pub(crate) async fn is_serving_requests(node: &Node, address: &str) -> bool {
-    let send_request =
-        async || call_peer::<()>(&node.create_connector(), address, &PeerRequest::Ping, Duration::MAX).await;
-    let server = node.view.get_map().and_then(|map| Some(map.find_server(address)?.0));
-    is_any_attempt_answered(&node.detector.delays, server, send_request).await
+    let Some(instance) = find_instance(node, address) else { return false };
+    let request = PeerRequest::PingInstance(instance);
+    let send_request = async || call_peer::<()>(&node.create_connector(), address, &request, Duration::MAX).await;
+    is_any_attempt_answered(&node.detector.delays, Some(instance.server), send_request).await
 }
 
 /// The attempts are two response timeouts of `server` apart, and none is abandoned before the last.

@@ -14,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance};
+use epochstore_protocol::{Incarnation, MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -57,7 +57,7 @@ pub(crate) enum FailureKind {
     Silent,
     /// It answers only indirect pings.
     Unreachable,
-    /// It answers pings, but no requests.
+    /// It answers pings, but no requests, or its process has not registered.
     NotServing,
     /// Its disk makes no progress, while those of its peers do.
     DiskHung,
@@ -179,26 +179,43 @@ fn choose_target(node: &Node, map: &PoolMap, predecessor: Option<ServerId>) -> O
 fn ping_seeds(node: &Arc<Node>) {
     let seeds = node.options.seeds.choose_multiple(&mut rand::rng(), 2);
     let contact = node.detector.contact.lock().clone();
-    send_to_all(node, seeds.chain(&contact).map(String::as_str), Body::Ping { nonce: 0, origin: None });
+    send_to_all(node, seeds.chain(&contact).map(String::as_str), Body::LeaderQuery);
 }
 
 /// Answers `ReportUnreachable`.
 pub(crate) fn handle_report(node: &Arc<Node>, suspect: ServerInstance, is_refused: bool) {
     start_investigation(node, suspect, Duration::ZERO);
     if !is_refused {
-        start_check(node, Check::Service, suspect, |node, address| async move {
-            // A server that answers no ping is left to the liveness check, which ends sooner.
-            if is_answering_pings(&node, &address).await && !is_serving_requests(&node, &address).await {
-                return Some(FailureKind::NotServing);
-            }
-            sleep(REPEAT_DELAY).await;
-            None
-        });
+        start_service_check(node, suspect);
     }
 }
 
+/// Suspects the map's instance at `address` if a process that is not that instance has answered a ping. The process may be
+/// about to register, for which the service checks of this server and of the leader leave it time.
+pub(crate) fn check_incarnation(node: &Arc<Node>, address: &str, incarnation: Option<Incarnation>) {
+    if let Some(suspect) = find_instance(node, address).filter(|instance| incarnation < Some(instance.incarnation)) {
+        start_service_check(node, suspect);
+    }
+}
+
+fn start_service_check(node: &Arc<Node>, suspect: ServerInstance) {
+    start_check(node, Check::Service, suspect, |node, address| async move {
+        // A server that answers no ping is left to the liveness check, which ends sooner.
+        if is_answering_pings(&node, &address).await && !is_serving_requests(&node, &address).await {
+            return Some(FailureKind::NotServing);
+        }
+        sleep(REPEAT_DELAY).await;
+        None
+    });
+}
+
+fn find_instance(node: &Node, address: &str) -> Option<ServerInstance> {
+    let map = node.view.get_map()?;
+    map.get_instance(map.find_server(address)?.0)
+}
+
 pub(crate) fn suspect_address(node: &Arc<Node>, address: &str) {
-    if let Some(suspect) = node.view.get_map().and_then(|map| map.get_instance(map.find_server(address)?.0)) {
+    if let Some(suspect) = find_instance(node, address) {
         start_investigation(node, suspect, Duration::ZERO);
     }
 }

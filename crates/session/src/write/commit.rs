@@ -158,7 +158,7 @@ impl Session {
                 let (map_version, request) =
                     (placement.get_map().version, GroupRequest::Abort { container: batch.container, id });
                 let mut request = Request::Group { map_version, group, request };
-                let error = match self.request_verdict(&retrier, &placement, &mut request).await? {
+                let error = match self.request_verdict(&mut retrier, &placement, &mut request).await? {
                     Ok(epoch) => return Ok(epoch),
                     Err(error) => error,
                 };
@@ -221,7 +221,7 @@ impl Session {
             let map_version = placement.get_map().version;
             let request =
                 last_request.insert(Request::Group { map_version, group, request: GroupRequest::Commit(commit) });
-            let error = match self.request_verdict(&retrier, &placement, request).await? {
+            let error = match self.request_verdict(&mut retrier, &placement, request).await? {
                 Ok(epoch) => return Ok(epoch),
                 Err(error) => error,
             };
@@ -255,7 +255,7 @@ impl Session {
     /// Sends a commit or its `Abort` once. The outer error ends the write.
     async fn request_verdict(
         &self,
-        retrier: &Retrier<'_>,
+        retrier: &mut Retrier<'_>,
         placement: &Placement,
         request: &mut Request,
     ) -> Result<Result<Epoch>> {

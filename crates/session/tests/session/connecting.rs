@@ -47,7 +47,7 @@ async fn a_pool_without_a_live_seed_is_unavailable() {
     assert!(matches!(&error, Error::Unavailable(message) if message.contains("none of the 5 servers")), "{error}");
 
     pool.kill_server(ServerId(4)).await;
-    let error = Session::connect(pool.pool_file.clone(), SessionOptions::default()).await.unwrap_err();
+    let error = Session::connect(pool.pool_file.clone(), make_timeout_options()).await.unwrap_err();
     assert!(matches!(&error, Error::Unavailable(message) if message.contains("refused")), "{error}");
 }
 

@@ -249,23 +249,3 @@ async fn answers_to_map_checks_do_not_extend_the_timeout_of_held_requests() {
     let results = tokio::time::timeout(3 * timeout, calls).await.unwrap();
     assert!(matches!(results, (Err(Error::OutcomeUnknown(_)), Err(Error::Unavailable(_)))), "{results:?}");
 }
-
-#[tokio::test]
-async fn a_late_answer_extends_the_timeout_up_to_three_times() {
-    let (pool, timeout) = (MockPool::start(5), Duration::from_secs(2));
-    pool.lock_state().is_detection_enabled = false;
-    let session = pool.connect(SessionOptions { timeout, ..Default::default() }).await;
-    let leader = pool.lock_state().placement.get_layout(GroupId(0)).replicas[0];
-    let call_leader = || session.call_group(GroupId(0), GroupRequest::GetLastEpoch);
-    for pause_milliseconds in [1100, 3000] {
-        pool.pause_server(leader);
-        let resume_leader = async {
-            tokio::time::sleep(Duration::from_millis(pause_milliseconds)).await;
-            pool.resume_server(leader);
-        };
-        tokio::join!(call_leader(), resume_leader).0.unwrap();
-    }
-    pool.pause_server(leader);
-    let error = call_leader().await.unwrap_err();
-    assert!(matches!(&error, Error::Unavailable(message) if message.contains("timeout=6s")), "{error}");
-}

@@ -79,22 +79,3 @@ async fn commits_and_lookups_bypass_a_fragment_for_a_hung_target() {
         () = bypass => {}
     }
 }
-
-#[tokio::test]
-async fn refusals_under_different_maps_do_not_add_up_to_a_timeout() {
-    let pool = MockPool::start(20);
-    let options = SessionOptions { timeout: Duration::from_secs(2), ..Default::default() };
-    let (session, data) = (pool.connect(options).await, make_data(1, 300_000));
-    let members = pool.get_chunk_layout(0).members;
-    let other_server = (0..20).map(ServerId).find(|server| !members.contains(server)).unwrap();
-    pool.lock_state().store_error = Some(epochstore_protocol::Error::Unavailable("injected".into()));
-    let change_maps = async {
-        for _ in 0..8 {
-            tokio::time::sleep(Duration::from_millis(400)).await;
-            pool.lock_state().change_server(other_server, |_| ());
-            session.call_group(GroupId(0), GroupRequest::GetLastEpoch).await.unwrap();
-        }
-        pool.lock_state().store_error = None;
-    };
-    tokio::join!(write_chunk(&session, 0, &data), change_maps).0.unwrap();
-}

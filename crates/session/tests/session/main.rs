@@ -7,4 +7,5 @@ mod failures;
 mod flow_control;
 mod mock_pool;
 mod reads;
+mod timeouts;
 mod writes;

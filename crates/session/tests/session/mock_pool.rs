@@ -71,6 +71,9 @@ pub struct PoolState {
     pub isolated_contact: Option<(ServerId, u32)>,
     /// Servers that keep this map, and hold the requests that need other servers.
     pub minority: Option<(Vec<ServerId>, Arc<PoolMap>)>,
+    /// Its leader refuses each request after more than a second.
+    pub unserved_group: Option<GroupId>,
+    pub is_credential_revoked: bool,
     pub unreachable_reports: Vec<(ServerId, bool)>,
     pub bad_fragment_reports: Vec<FragmentId>,
     /// The servers that were killed or are paused.
@@ -112,6 +115,12 @@ impl PoolState {
             }
             Request::Fragment { map_version, .. } | Request::Group { map_version, .. } if map_version < map.version => {
                 Err(Error::StaleMap { current: map.version })
+            }
+            Request::Group { group, .. } if self.unserved_group == Some(group) => {
+                return drop(tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(1100)).await;
+                    responder.send(Err(Error::GroupNotReady { group, reason: "it has no index".into() }));
+                }));
             }
             Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
                 self.map_request_count += 1;
@@ -305,7 +314,7 @@ impl Service for MockServer {
     }
 
     fn is_revoked(&self, _: CredentialId) -> bool {
-        false
+        self.state.lock().is_credential_revoked
     }
 }
 
@@ -368,6 +377,8 @@ impl MockPool {
             is_detection_enabled: true,
             isolated_contact: None,
             minority: None,
+            unserved_group: None,
+            is_credential_revoked: false,
             unreachable_reports: Vec::new(),
             bad_fragment_reports: Vec::new(),
             failed_servers: BTreeSet::new(),

@@ -36,8 +36,8 @@ impl OutstandingRequests {
         self.requests.len()
     }
 
-    pub fn find_first_request_id(&self) -> Option<u64> {
-        self.requests.keys().min().copied()
+    pub fn find_first_send_time(&self) -> Option<Instant> {
+        self.requests.values().map(|&(_, _, send_time)| send_time).min()
     }
 
     pub fn get_send_time(&self, request_id: u64) -> Option<Instant> {

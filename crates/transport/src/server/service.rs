@@ -66,6 +66,11 @@ pub trait Service: Send + Sync + 'static {
         None
     }
 
+    /// Returns whether the pool map has a reachable server at `address`. A client may open a tunnel only to such a server.
+    fn is_reachable_server(&self, _address: &str) -> bool {
+        false
+    }
+
     /// Fails until [`Self::is_revoked`] knows every revocation from before this process started.
     fn check_readiness(&self) -> Result<()> {
         Ok(())

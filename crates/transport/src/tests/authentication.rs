@@ -24,8 +24,24 @@ async fn foreign_server_is_a_disconnection_once_the_credential_is_verified() {
     let (server, foreign_server) = (TestServer::start_new_pool(), TestServer::start_new_pool());
     let connector = Connector::new(server.derive_administrator());
     server.send_request(&connector, &Request::GetStatus, &[]).await.unwrap();
-    let result = foreign_server.send_request(&connector, &Request::GetStatus, &[]).await;
-    assert!(matches!(result, Err(Error::Disconnected { was_sent: false, .. })), "{result:?}");
+    for connector in [connector.create_sibling(), connector] {
+        let result = foreign_server.send_request(&connector, &Request::GetStatus, &[]).await;
+        assert!(matches!(result, Err(Error::Disconnected { was_sent: false, .. })), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn request_does_not_reach_another_server_at_the_same_socket_address() {
+    let server = TestServer::start_new_pool();
+    server.service.advertised_address.set("other:1".into()).unwrap();
+    let seed_connector = Connector::for_any_server(server.credential.clone());
+    for connector in [Connector::new(server.credential.clone()), seed_connector.create_sibling()] {
+        let error = server.send_request(&connector, &create_store(), b"x").await.unwrap_err();
+        assert!(matches!(error, Error::Disconnected { was_sent: false, .. }), "{error:?}");
+        assert_contains(error, "advertises other:1");
+    }
+    assert!(server.service.requests.lock().is_empty());
+    server.send_request(&seed_connector, &Request::GetStatus, &[]).await.unwrap();
 }
 
 #[tokio::test]
@@ -77,7 +93,8 @@ async fn expiry_and_revocation_apply_to_open_connections_and_derived_credentials
     }
 }
 
-type Challenge = ([u8; 16], crate::handshake::Endpoint, Result<Stamp>, [u8; 32]);
+type Challenge =
+    ([u8; 16], crate::handshake::Endpoint, Result<Stamp>, [u8; 32], Option<crate::signature::ServerSignature>);
 type Stamp = Option<epochstore_protocol::HistoryStamp>;
 
 #[tokio::test]
@@ -90,7 +107,7 @@ async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
     let record_handshake = async {
         let (mut downstream, mut upstream) =
             (proxy.accept().await.unwrap().0, TcpStream::connect(&server.address).await.unwrap());
-        let hello: (crate::credential::Identity, [u8; 16], Stamp) =
+        let hello: (crate::credential::Identity, [u8; 16], Stamp, Option<String>) =
             read_message(&mut downstream, FrameKind::Handshake).await;
         let hello = encode_frame(FrameKind::Handshake, &hello, &[]);
         upstream.write_all(&hello).await.unwrap();
@@ -103,7 +120,7 @@ async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
     // The age of the connection is not under test.
     let connect_time = std::time::Instant::now() + Duration::from_secs(3600);
     let (result, frames) = tokio::join!(
-        authenticate_server(&mut client, &credential, proxy_address, connect_time, None),
+        authenticate_server(&mut client, &credential, Destination::new(proxy_address), connect_time, None),
         record_handshake
     );
     result.unwrap();
@@ -131,7 +148,7 @@ async fn process_on_a_stopped_servers_port_cannot_relay_a_handshake() {
             let _ = tokio::io::copy_bidirectional(&mut downstream, &mut upstream).await;
             server
         };
-        let connector = Connector::new(credential.clone());
+        let connector = Connector::for_any_server(credential.clone());
         let request = connector.send_request(&address, &create_fetch(1), Payload::new());
         let (result, server) = limit_time(async { tokio::join!(request, relay_connection) }).await;
         assert!(matches!(result, Err(Error::Disconnected { was_sent: false, .. })), "{result:?}");

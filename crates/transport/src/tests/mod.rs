@@ -7,6 +7,7 @@ mod parsing;
 mod payload_queues;
 mod roles;
 mod stalls;
+mod tunnels;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 
 use crate::frame::{EncodedFrame, FrameKind, HEADER_BYTES, Header};
-use crate::handshake::authenticate_server;
+use crate::handshake::{Destination, authenticate_server};
 use crate::{Connector, Credential, Payload, Reply, Responder, Service, bind_listener, serve};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -33,6 +34,7 @@ const SCOPE: StripeScope = StripeScope { container: CONTAINER, group: GroupId(0)
 #[derive(Default)]
 struct TestService {
     advertised_address: std::sync::OnceLock<String>,
+    reachable_address: std::sync::OnceLock<String>,
     link: std::sync::OnceLock<Arc<crate::Link>>,
     requests: Mutex<Vec<Request>>,
     responders: Mutex<Vec<Responder>>,
@@ -73,6 +75,10 @@ impl Service for TestService {
         self.advertised_address.get().map(String::as_str)
     }
 
+    fn is_reachable_server(&self, address: &str) -> bool {
+        self.reachable_address.get().is_some_and(|reachable| reachable == address)
+    }
+
     fn is_revoked(&self, credential: CredentialId) -> bool {
         self.revoked_credentials.lock().contains(&credential)
     }
@@ -107,9 +113,15 @@ impl TestServer {
     async fn open_authenticated_stream(&self) -> TcpStream {
         let mut stream = TcpStream::connect(&self.address).await.unwrap();
         stream.set_nodelay(true).unwrap();
-        authenticate_server(&mut stream, &self.derive_administrator(), &self.address, std::time::Instant::now(), None)
-            .await
-            .unwrap();
+        authenticate_server(
+            &mut stream,
+            &self.derive_administrator(),
+            Destination::new(&self.address),
+            std::time::Instant::now(),
+            None,
+        )
+        .await
+        .unwrap();
         stream
     }
 

@@ -1,0 +1,122 @@
+//! Reaches a server through another one, if the pool map lists it but this client's own link to it is broken.
+//!
+//! The *proxy* only copies bytes, so the destination authenticates and authorizes the client as usual.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, MapVersion, PoolMap, Result, ServerId, draw_random_id};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::ConnectionTask;
+use crate::dial::get_congestion_factor;
+
+/// A tunnel is tried once direct connects have failed for this long, by when a failed server is usually marked down.
+const TUNNEL_DELAY: Duration = Duration::from_secs(3);
+/// Congestion multiplies the delay and the timeout by at most this, so that a tunnel precedes `RECONNECT_TIMEOUT`.
+const CONGESTION_FACTOR_MAX: u32 = 3;
+const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Precedes each attempt beside a direct connect, so that a link that has recovered is preferred.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
+/// The bound of a session's concurrent attempts. If more connects are late, the cause is congestion.
+const ATTEMPT_COUNT_MAX: usize = 2;
+
+pub(super) struct TunnelRoutes {
+    pub map: watch::Sender<Option<Arc<PoolMap>>>,
+    /// When the first direct connect since the last successful one began, and the server's `changed_version` then.
+    connect_times: Mutex<HashMap<ServerId, (MapVersion, Instant)>>,
+    attempts: Semaphore,
+}
+
+impl Default for TunnelRoutes {
+    fn default() -> Self {
+        Self {
+            map: watch::Sender::default(),
+            connect_times: Mutex::default(),
+            attempts: Semaphore::new(ATTEMPT_COUNT_MAX),
+        }
+    }
+}
+
+impl TunnelRoutes {
+    /// Returns the server at `address` and the time from which a tunnel to it is tried, unless the map lacks it.
+    fn begin_connect(&self, address: &str) -> Option<(ServerId, Instant)> {
+        let map = self.map.borrow().clone()?;
+        let (server, entry) = map.find_server(address)?;
+        let (mut connect_times, current) = (self.connect_times.lock(), (entry.changed_version, Instant::now()));
+        let first = connect_times.entry(server).or_insert(current);
+        if first.0 != current.0 {
+            *first = current;
+        }
+        Some((server, first.1 + scale_for_congestion(TUNNEL_DELAY)))
+    }
+
+    /// Returns a random proxy, unless the pool does not reach `server` either.
+    fn choose_proxy(&self, server: ServerId) -> Option<(ServerId, String)> {
+        let map = self.map.borrow().clone()?;
+        map.get_server(server).filter(|entry| entry.is_reachable())?;
+        let others = map.iter_servers().filter(|(proxy, _)| *proxy != server);
+        let proxies = Vec::from_iter(others.filter(|(_, entry)| entry.is_reachable() && !entry.state.is_slow()));
+        let (proxy, entry) = proxies[(draw_random_id().ok()? as usize).checked_rem(proxies.len())?];
+        Some((proxy, entry.address.clone()))
+    }
+
+    /// Returns the error that ends a tunnel, once the map says that its `proxy` has failed.
+    pub async fn wait_for_proxy_failure(&self, proxy: Option<ServerId>) -> Error {
+        let Some(proxy) = proxy else { return std::future::pending().await };
+        let is_reachable = |map: &Arc<PoolMap>| map.get_server(proxy).is_some_and(|entry| entry.is_reachable());
+        let mut maps = self.map.subscribe();
+        // Boxed, so that a direct connection does not keep its state. The sender outlives this call.
+        let _ = Box::pin(maps.wait_for(|map| !map.as_ref().is_some_and(is_reachable))).await;
+        Error::Io(format!("server {proxy}, which carried the connection, is down"))
+    }
+}
+
+fn scale_for_congestion(duration: Duration) -> Duration {
+    duration * get_congestion_factor().min(CONGESTION_FACTOR_MAX)
+}
+
+impl ConnectionTask {
+    /// Returns an authenticated stream, and its proxy if it has one. An error is that of the direct connect.
+    pub(super) async fn open_stream_or_tunnel(&self) -> Result<(TcpStream, Option<ServerId>)> {
+        let routes = &self.dialer.siblings.tunnel_routes;
+        let direct = async { Ok((self.open_stream(None).await?, None)) };
+        let route = (!self.dialer.is_any_server_accepted).then(|| routes.begin_connect(&self.connection.address));
+        let Some((server, tunnel_time)) = route.flatten() else { return direct.await };
+        let repeat_attempts = async {
+            sleep_until(tunnel_time).await;
+            loop {
+                sleep(ATTEMPT_DELAY).await;
+                if let Some(tunnel) = Box::pin(self.open_tunnel(server)).await {
+                    return tunnel;
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = direct => result,
+            tunnel = repeat_attempts => return Ok(tunnel),
+        };
+        match result {
+            // A firewall or a missing route fails a connect at once.
+            Err(error @ Error::Io(_)) if Instant::now() >= tunnel_time => {
+                Box::pin(self.open_tunnel(server)).await.ok_or(error)
+            }
+            result => result.inspect(|_| _ = routes.connect_times.lock().remove(&server)),
+        }
+    }
+
+    async fn open_tunnel(&self, server: ServerId) -> Option<(TcpStream, Option<ServerId>)> {
+        let routes = &self.dialer.siblings.tunnel_routes;
+        let _permit = routes.attempts.acquire().await;
+        let (proxy, address) = routes.choose_proxy(server)?;
+        let stream =
+            timeout(scale_for_congestion(TUNNEL_TIMEOUT), self.open_stream(Some(&address))).await.ok()?.ok()?;
+        tracing::warn!(%server, %proxy, "this host cannot connect to a server, and reaches it through another");
+        Some((stream, Some(proxy)))
+    }
+}
