@@ -33,6 +33,11 @@ const OUTAGE_MAX: Duration = Duration::from_secs(6);
 const START_INTERVAL_MAX: Duration = Duration::from_millis(150);
 const DISK_AGE_MAX: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RESUMED_WRITE_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("committed stripes lack more than {PARITY_FRAGMENT_COUNT} fragments, although every server is serving")]
+struct LostStripes;
 
 struct Injector<'a> {
     cluster: &'a LocalCluster,
@@ -64,7 +69,8 @@ pub(crate) async fn inject_server_faults(
             injector.inject_fault(&mut fault).await.with_context(|| format!("{kind:?} of {:?}", fault.victims));
         history.faults.push(Fault { end_time: read_clock(), ..fault });
         if let Err(error) = result {
-            history.findings.push(Violation { promise: Promise::Availability, description: format!("{error:#}") });
+            let promise = if error.is::<LostStripes>() { Promise::P1 } else { Promise::Availability };
+            history.findings.push(Violation { promise, description: format!("{error:#}") });
             return;
         }
     }
@@ -112,6 +118,7 @@ impl Injector<'_> {
                     self.damage_disks(FaultKind::EmptyDisk, pair).await?;
                 }
                 self.clients.borrow_mut().resume_clients(paused_clients)?;
+                self.verify_resumed_writes().await?;
             }
             FaultKind::StepClock | FaultKind::StepLeaderClock | FaultKind::StepAllClocks => {
                 self.step_clocks(fault.kind, victims).await?;
@@ -128,6 +135,13 @@ impl Injector<'_> {
             self.wait_for_status("every group is served", is_serving).await?;
         }
         Ok(())
+    }
+
+    /// A later write can replace a lost one before any client reads it, so this watches the stripes instead.
+    async fn verify_resumed_writes(&self) -> Result<()> {
+        let end_time = Instant::now() + RESUMED_WRITE_DURATION;
+        let is_reached = |status: &PoolStatus| has_lost_stripes(status) || Instant::now() >= end_time;
+        check_stripes(&self.wait_for_status("the pool answers", is_reached).await?)
     }
 
     async fn choose_victims(&mut self, kind: FaultKind) -> Result<Vec<usize>> {
@@ -249,6 +263,7 @@ impl Injector<'_> {
             match self.pool.get_status().await {
                 Ok(status) if is_reached(&status) => return Ok(status),
                 status if Instant::now() >= deadline => {
+                    status.iter().try_for_each(check_stripes)?;
                     let status = status.map(|status| PoolStatus { servers: Vec::new(), ..status });
                     bail!("timeout={:?} expired before {condition}: {status:?}", self.recovery_timeout);
                 }
@@ -260,6 +275,14 @@ impl Injector<'_> {
     async fn sleep_up_to(&mut self, maximum: Duration) {
         sleep(self.rng.random_range(Duration::ZERO..maximum)).await;
     }
+}
+
+fn has_lost_stripes(status: &PoolStatus) -> bool {
+    is_serving(status) && status.unverified_holder_count == 0 && status.has_unreadable_stripes
+}
+
+fn check_stripes(status: &PoolStatus) -> Result<()> {
+    if has_lost_stripes(status) { Err(LostStripes.into()) } else { Ok(()) }
 }
 
 fn is_serving(status: &PoolStatus) -> bool {

@@ -1,5 +1,7 @@
 //! Admission of commits: the checks that need no log order, and the answer to the client.
 
+use std::time::Duration;
+
 use epochstore_index::IndexUpdate;
 use epochstore_protocol::{
     Commit, CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Mutation, Result, ServerInstance,
@@ -8,6 +10,7 @@ use epochstore_protocol::{
 use super::{Leader, Waiter};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
+use crate::fault::InjectedFault;
 use crate::state::{Outcome, are_receipts_valid};
 
 impl Leader {
@@ -66,7 +69,10 @@ impl Leader {
         self.check_issued_epoch(header.minimum_epoch, context)?;
         let stripe_generations = update.get_stripes().iter().map(|stripe| stripe.id.generation);
         self.check_commit_limits(header.id, stripe_generations.fold(header.id.generation, Ord::max), context)?;
-        header.minimum_epoch = header.minimum_epoch.max(context.get_clock());
+        // Clocks that agree, as those of one host do, would hide most effects of this deliberate bug.
+        let clock_lag = Duration::from_secs(context.options.has_fault(InjectedFault::SkipClose).into());
+        let clock = Epoch::from_unix_time(context.get_pool_time().saturating_sub(clock_lag));
+        header.minimum_epoch = header.minimum_epoch.max(clock);
         self.admit_update(header.id, &update, context)?;
         self.replica.state.charge_commit(header.id, container, &context.options)?;
         self.invalidate_older_handles(&update, context);
