@@ -84,7 +84,9 @@ def _is_deflated_in_threads(array: Array, block_bytes_max: int) -> bool:
 
 def _write_deflated(dataset: Any, array: Array, thread_count: int, block_bytes_max: int) -> None:
     dataset.resize(array.shape)
-    chunk_format = _ChunkFormat(dataset.chunks, dataset.dtype, dataset.shuffle, dataset.compression_opts)
+    # h5py reports an enum of FALSE and TRUE as Boolean, which has no room for a fill value.
+    dtype = dataset.id.get_type().get_super().dtype if dataset.dtype.kind == "b" else dataset.dtype
+    chunk_format = _ChunkFormat(dataset.chunks, dtype, dataset.shuffle, dataset.compression_opts)
     block_bytes = max(block_bytes_max, estimate_bytes(chunk_format.shape, array.dtype))
     blocks = iter_blocks(array.shape, array.dtype, chunk_format.shape, block_bytes)
     calls = (functools.partial(_deflate_block, array, block, chunk_format) for block in blocks)

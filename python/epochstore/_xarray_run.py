@@ -59,6 +59,9 @@ class _StackedArray:
                     for part, length in zip(indices[1:], variable.shape, strict=True)
                 )
                 values = variable[inner_key].values
+                if self.dtype.kind == "O" and values.dtype.kind in "mM":
+                    # NumPy would convert nanoseconds to integers.
+                    values = np.fromiter(values.flat, object).reshape(values.shape)
                 result[(result_index, *build_origin_block(values.shape), ...)] = values
 
         map_concurrently(read_step, range(len(result)))

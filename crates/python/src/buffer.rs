@@ -9,6 +9,7 @@ use epochstore_client::Bytes;
 use epochstore_dataset::MemoryLayout;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::PyBufferError;
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
 
@@ -32,7 +33,11 @@ unsafe impl Sync for Memory {}
 impl Memory {
     /// Exports a buffer with any strides.
     pub(crate) fn export_strided(object: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let view = PyMemoryView::from(object)?;
+        let mut view = PyMemoryView::from(object)?;
+        // PyO3 refuses a buffer without dimensions.
+        if view.getattr(intern!(object.py(), "ndim"))?.extract::<usize>()? == 0 {
+            view = PyMemoryView::from(&view.call_method1("cast", ("B",))?)?;
+        }
         let buffer = PyUntypedBuffer::get(&view)?;
         if buffer.suboffsets().is_some() {
             return Err(PyBufferError::new_err("a buffer with suboffsets is not supported"));
