@@ -48,6 +48,9 @@ class LazyArray(BackendArray):
             slice(0, 0) if isinstance(part, slice) and not range(length)[part] else part
             for part, length in zip(key.tuple, self.shape, strict=True)
         )
+        if isinstance(key, indexing.OuterIndexer):
+            # Before 2026.2 it also fails for an empty array.
+            parts = tuple(slice(0, 0) if isinstance(part, np.ndarray) and not part.size else part for part in parts)
         return indexing.explicit_indexing_adapter(type(key)(parts), self.shape, self._support, self._read_selection)
 
     def _read_selection(self, key: tuple[Any, ...]) -> NDArray[Any]:

@@ -37,6 +37,7 @@ async def delete_directory(store: ConditionalStore, path: str) -> None:
         await asyncio.to_thread(transaction.commit_updates)
         with _report_remaining_keys(path):
             await retry_conflicts(lambda: _remove_older_keys(store, path, transaction.commit_epoch, {}))
+            await asyncio.to_thread(store._remove_empty_directories, path)
     else:
         await finish_deletions(transaction)
 
@@ -85,6 +86,7 @@ async def _remove_garbage(store: ConditionalStore, path: str) -> None:
             await asyncio.to_thread(store._commit_blobs, {marker_key: marker_epoch}, {marker_key: None})
 
     await retry_conflicts(run_attempt)
+    await asyncio.to_thread(store._remove_empty_directories, path)
 
 
 async def _remove_older_keys(store: ConditionalStore, path: str, epoch_max: int, conditions: Conditions) -> None:

@@ -69,6 +69,9 @@ class ConditionalStore(Store):
     def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
         """Apply `updates` atomically if `conditions` hold, and return the epoch."""
 
+    def _remove_empty_directories(self, path: str) -> None:
+        """Finish the deletion of `path`, if the store has directories."""
+
 
 class Condition(NamedTuple):
     """What a write requires of its key."""

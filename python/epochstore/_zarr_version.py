@@ -6,5 +6,13 @@ from packaging.specifiers import SpecifierSet
 # Equal to the requirement in pyproject.toml.
 _SUPPORTED_VERSIONS = ">=3.1.3,<3.2"
 
-if not SpecifierSet(_SUPPORTED_VERSIONS).contains(zarr.__version__, prereleases=True):
-    raise ImportError(f"ZarrStore does not support zarr {zarr.__version__}; install 'zarr{_SUPPORTED_VERSIONS}'")
+
+def is_zarr_supported() -> bool:
+    """Return whether the wrappers cover every write of the installed version."""
+    return SpecifierSet(_SUPPORTED_VERSIONS).contains(zarr.__version__, prereleases=True)
+
+
+def check_zarr_version(feature: str) -> None:
+    """Raise `ImportError`, which names `feature`, unless the installed version is supported."""
+    if not is_zarr_supported():
+        raise ImportError(f"{feature} does not support zarr {zarr.__version__}; install 'zarr{_SUPPORTED_VERSIONS}'")

@@ -492,7 +492,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
 
 def _install_zarr_hooks() -> None:
     if "zarr.codecs.sharding" in sys.modules:
-        importlib.import_module("epochstore._zarr_hooks")
+        importlib.import_module("epochstore._zarr_urls")
 
 
 def _set_cache_attribute(cache: CachingFileSystem | DirFileSystem, name: str, value: Any) -> None:

@@ -7,6 +7,7 @@ Zarr writes part of a chunk or shard by reading it, merging and writing it back.
 version that was read, so it cannot undo a concurrent one. See journal/zarr-conditional-writes.md.
 """
 
+# ruff: noqa: E402
 from __future__ import annotations
 
 import asyncio
@@ -15,14 +16,19 @@ import copy
 import importlib.util
 import sys
 import uuid
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Hashable, Iterable, Iterator, Sequence
 from typing import Self
+
+from epochstore._zarr_version import check_zarr_version
+
+# The other imports could fail with a less clear error.
+check_zarr_version("ZarrStore")
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import StorePath
 
-from epochstore import _native, _zarr_version  # noqa: F401
+from epochstore import _native
 from epochstore._arguments import check_integer
 from epochstore._zarr_calls import guard_write, record_version
 from epochstore._zarr_deletion import begin_deletion, delete_directory
@@ -82,14 +88,20 @@ class ZarrStore(ConditionalStore):
         return store
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, ZarrStore) and (self.container, self.epoch) == (other.container, other.epoch)
+        return isinstance(other, ZarrStore) and (self._get_location(), self.epoch) == (
+            other._get_location(),
+            other.epoch,
+        )
 
     def __repr__(self) -> str:
         return f"ZarrStore({self.container.name!r}, epoch={self.epoch})"
 
     def __dask_tokenize__(self) -> object:
         # The latest state changes, so two datasets that are opened from it must not share their tasks.
-        return uuid.uuid4().hex if self.epoch is None else (self.container._handle, self.epoch)
+        return uuid.uuid4().hex if self.epoch is None else (self._get_location(), self.epoch)
+
+    def _get_location(self) -> Hashable:
+        return self.container._handle
 
     async def _ensure_open(self) -> None:
         # xarray opens a group before it writes, and may be imported after this module.
@@ -117,7 +129,7 @@ class ZarrStore(ConditionalStore):
         if (transaction := find_transaction(self)) and key in transaction.updates:
             await asyncio.to_thread(transaction.prepare_read, key)
         if (path := find_calling_path(key)) is not None:
-            await wait_for_earlier_updates(self.container, path)
+            await wait_for_earlier_updates(self._get_location(), path)
         return await asyncio.to_thread(self._read_buffer, key, prototype, byte_range, path)
 
     async def get_partial_values(
@@ -251,7 +263,10 @@ class ZarrStore(ConditionalStore):
     def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
         self._check_writable()
         with guard_write(), self._report_deleted_container():
-            return self._open_blobs().commit_updates([*conditions.items()], [*updates.items()])
+            return self._store_blobs(conditions, updates)
+
+    def _store_blobs(self, conditions: Conditions, updates: Updates) -> int:
+        return self._open_blobs().commit_updates([*conditions.items()], [*updates.items()])
 
     def _open_blobs(self) -> _native.BlobStore:
         return self.container._get_native().open_blob_store(_OBJECT_ID)

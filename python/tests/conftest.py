@@ -6,8 +6,11 @@ import uuid
 from collections.abc import Iterator
 
 import pytest
+from zarr.abc.store import Store
+from zarr.storage import FsspecStore
 
 import epochstore
+from epochstore.zarr_store import ZarrStore
 from local_pool import LocalPool, start_local_pool
 
 
@@ -37,3 +40,10 @@ def run(pool: epochstore.Pool) -> Iterator[epochstore.Run]:
     name = uuid.uuid4().hex
     yield pool.container(name, create=True)
     pool.delete_container(name)
+
+
+@pytest.fixture(params=["container", "url"])
+def store(request: pytest.FixtureRequest, run: epochstore.Run) -> Store:
+    if request.param == "container":
+        return ZarrStore(run)
+    return FsspecStore.from_url(f"epochstore://{run.name}/stores/data.zarr", {"pool": run.pool.path})

@@ -71,8 +71,8 @@ def test_range_reads_of_large_values(run: epochstore.Run, length: int) -> None:
     assert run.open_object(OBJECT_ID).list_keys("key").value == [bytes(8), b"header"]
 
 
-def test_concurrent_replacement_is_atomic(run: epochstore.Run) -> None:
-    store, values = ZarrStore(run), [bytes([index]) * (index * PART_BYTES + 7) for index in range(4)]
+def test_concurrent_replacement_is_atomic(store: ZarrStore) -> None:
+    values = [bytes([index]) * (index * PART_BYTES + 7) for index in range(4)]
     store.set_sync("key", cpu.Buffer.from_bytes(values[0]))
     with concurrent.futures.ThreadPoolExecutor(4) as threads:
         operations = [
@@ -124,11 +124,11 @@ def test_deleted_container_is_not_a_missing_key(pool: epochstore.Pool) -> None:
     [({"chunks": (1,)}, 8), ({"chunks": (8,)}, 1), ({"chunks": (1,), "shards": (8,)}, 1), ({"zarr_format": 2}, 1)],
 )
 def test_concurrent_partial_writes_are_stored_or_refused(
-    run: epochstore.Run, layout: dict[str, Any], success_count_min: int, value: int, monkeypatch: pytest.MonkeyPatch
+    store: ZarrStore, layout: dict[str, Any], success_count_min: int, value: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     # The threads then conflict as processes do.
     monkeypatch.setattr(_zarr_updates, "_QUEUE_TIMEOUT_SECONDS", 0)
-    array = zarr.create_array(WrapperStore(ZarrStore(run)), shape=(8,), dtype="i4", fill_value=0, **layout)
+    array = zarr.create_array(WrapperStore(store), shape=(8,), dtype="i4", fill_value=0, **layout)
     array[0] = 1 - value
     values, barrier = [value, *range(1, 8)], threading.Barrier(8)
 
@@ -149,18 +149,18 @@ def test_concurrent_partial_writes_are_stored_or_refused(
 
 @pytest.mark.parametrize("layout", [{"chunks": (8,)}, {"chunks": (1,), "shards": (8,)}])
 def test_partial_writes_of_one_process_all_succeed(
-    run: epochstore.Run, layout: dict[str, Any], monkeypatch: pytest.MonkeyPatch
+    store: ZarrStore, layout: dict[str, Any], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(_zarr_updates, "_QUEUE_TIMEOUT_SECONDS", 3600)
-    array = zarr.create_array(ZarrStore(run), shape=(8,), dtype="i4", **layout)
+    array = zarr.create_array(store, shape=(8,), dtype="i4", **layout)
     with concurrent.futures.ThreadPoolExecutor(8) as threads:
         list(threads.map(array.set_basic_selection, range(8), range(1, 9)))
     assert array[:].tolist() == [*range(1, 9)]
 
 
-def test_earlier_read_does_not_make_a_write_conditional(run: epochstore.Run) -> None:
-    first = zarr.create_array(ZarrStore(run), data=np.arange(4))
-    second = zarr.open_array(ZarrStore(run))
+def test_earlier_read_does_not_make_a_write_conditional(store: ZarrStore) -> None:
+    first = zarr.create_array(store, data=np.arange(4))
+    second = zarr.open_array(store)
     for key in (slice(None), 1):
         assert first[0] in (0, 5)
         second[2] = 9
@@ -169,8 +169,7 @@ def test_earlier_read_does_not_make_a_write_conditional(run: epochstore.Run) -> 
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
-def test_stale_handle_keeps_other_updates(run: epochstore.Run, zarr_format: int) -> None:
-    store = ZarrStore(run)
+def test_stale_handle_keeps_other_updates(store: ZarrStore, zarr_format: int) -> None:
     first = zarr.create_array(store, data=np.ones(3, "i4"), chunks=(4,), attributes={"old": 0}, zarr_format=zarr_format)
     stale = [zarr.open_array(store) for _ in range(6)]
     first.append([2, 2])
@@ -193,27 +192,26 @@ def test_stale_handle_keeps_other_updates(run: epochstore.Run, zarr_format: int)
 @pytest.mark.parametrize("is_handle_shared", [False, True])
 @pytest.mark.parametrize("layout", [{}, {"shards": (8,)}, {"zarr_format": 2}])
 def test_concurrent_appends_and_attributes_are_all_stored(
-    run: epochstore.Run, layout: dict[str, Any], is_handle_shared: bool, monkeypatch: pytest.MonkeyPatch
+    store: ZarrStore, layout: dict[str, Any], is_handle_shared: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(_zarr_updates, "_QUEUE_TIMEOUT_SECONDS", 0)
-    shared = zarr.create_array(ZarrStore(run), shape=(0,), chunks=(4,), dtype="i4", **layout)
+    shared = zarr.create_array(store, shape=(0,), chunks=(4,), dtype="i4", **layout)
 
     def append_value(value: int) -> int:
-        array = shared if is_handle_shared else zarr.open_array(WrapperStore(ZarrStore(run)))
+        array = shared if is_handle_shared else zarr.open_array(WrapperStore(store))
         array.attrs[str(value)] = value
         return array.append([value] * 3)[0]
 
     with concurrent.futures.ThreadPoolExecutor(8) as threads:
         ends = list(threads.map(append_value, range(1, 17)))
-    stored = zarr.open_array(ZarrStore(run))
+    stored = zarr.open_array(store)
     assert (stored.shape, sorted(stored.attrs.values())) == ((48,), [*range(1, 17)])
     assert [stored[end - 3 : end].tolist() for end in ends] == [[value] * 3 for value in range(1, 17)]
 
 
 @pytest.mark.filterwarnings("ignore:Consolidated metadata")
 @pytest.mark.parametrize("zarr_format", [2, 3])
-def test_stale_group_keeps_consolidated_append(run: epochstore.Run, zarr_format: int) -> None:
-    store = ZarrStore(run)
+def test_stale_group_keeps_consolidated_append(store: ZarrStore, zarr_format: int) -> None:
     array, _ = [zarr.create_array(store, name=name, data=np.ones(2), zarr_format=zarr_format) for name in "ab"]
     stale = [zarr.consolidate_metadata(store) for _ in range(2)]
     array.append([2.0])
@@ -225,23 +223,23 @@ def test_stale_group_keeps_consolidated_append(run: epochstore.Run, zarr_format:
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
-def test_concurrent_creation_keeps_attributes(run: epochstore.Run, zarr_format: int) -> None:
+def test_concurrent_creation_keeps_attributes(store: ZarrStore, zarr_format: int) -> None:
     def set_attribute(index: int) -> None:
         with contextlib.suppress(zarr.errors.ContainsGroupError):
-            zarr.open_group(ZarrStore(run), mode="a", zarr_format=zarr_format)
-        zarr.open_group(ZarrStore(run)).attrs[str(index)] = index
+            zarr.open_group(store, mode="a", zarr_format=zarr_format)
+        zarr.open_group(store).attrs[str(index)] = index
 
     with concurrent.futures.ThreadPoolExecutor(8) as threads:
         list(threads.map(set_attribute, range(8)))
-    assert sorted(zarr.open_group(ZarrStore(run)).attrs.values()) == [*range(8)]
+    assert sorted(zarr.open_group(store).attrs.values()) == [*range(8)]
 
 
 @pytest.mark.parametrize("layout", [{"zarr_format": 2, "fill_value": None}, {}, {"shards": (4, 4)}])
 @pytest.mark.parametrize("dtype", ["i4", str])
 def test_truncated_elements_do_not_return_when_the_array_grows(
-    run: epochstore.Run, layout: dict[str, Any], dtype: Any
+    store: ZarrStore, layout: dict[str, Any], dtype: Any
 ) -> None:
-    array = zarr.create_array(ZarrStore(run), shape=(6, 6), chunks=(2, 2), dtype=dtype, **layout)
+    array = zarr.create_array(store, shape=(6, 6), chunks=(2, 2), dtype=dtype, **layout)
     expected = np.zeros((6, 6), array.dtype)
     array[:] = np.ones_like(expected)
     array.resize((3, 3))

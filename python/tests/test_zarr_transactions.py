@@ -20,7 +20,6 @@ from zarr.core.buffer import cpu
 
 import epochstore
 from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates
-from epochstore.files import FileSystem
 from epochstore.zarr_store import ZarrStore
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
@@ -80,9 +79,8 @@ def read_after_growth(store: ZarrStore) -> Any:
 @pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("is_append", [True, False])
 def test_failed_shape_change_applies_entirely_or_not_at_all(
-    run: epochstore.Run, layout: dict[str, Any], is_append: bool
+    store: ZarrStore, layout: dict[str, Any], is_append: bool
 ) -> None:
-    store = ZarrStore(run)
     for commit_index in itertools.count():
         array, expected = create_array(store, 9, layout), [1] * 9
         with (
@@ -98,8 +96,7 @@ def test_failed_shape_change_applies_entirely_or_not_at_all(
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_paused_append_follows_a_concurrent_one(run: epochstore.Run, layout: dict[str, Any]) -> None:
-    store = ZarrStore(run)
+def test_paused_append_follows_a_concurrent_one(store: ZarrStore, layout: dict[str, Any]) -> None:
     for commit_index in range(3):
         array = create_array(store, 3, layout)
         with intercept_call(
@@ -110,8 +107,7 @@ def test_paused_append_follows_a_concurrent_one(run: epochstore.Run, layout: dic
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_paused_shrink_keeps_a_concurrent_append(run: epochstore.Run, layout: dict[str, Any]) -> None:
-    store = ZarrStore(run)
+def test_paused_shrink_keeps_a_concurrent_append(store: ZarrStore, layout: dict[str, Any]) -> None:
     for commit_index in range(4):
         array = create_array(store, 9, layout)
         with (
@@ -125,8 +121,7 @@ def test_paused_shrink_keeps_a_concurrent_append(run: epochstore.Run, layout: di
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_failed_deletion_leaves_all_elements_or_none(run: epochstore.Run, layout: dict[str, Any]) -> None:
-    store = ZarrStore(run)
+def test_failed_deletion_leaves_all_elements_or_none(store: ZarrStore, layout: dict[str, Any]) -> None:
     for commit_index in range(3):
         create_array(store, 12, layout)
         group = zarr.consolidate_metadata(store)
@@ -141,8 +136,7 @@ def test_failed_deletion_leaves_all_elements_or_none(run: epochstore.Run, layout
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_deletion_without_space_reports_consolidated_metadata(run: epochstore.Run, layout: dict[str, Any]) -> None:
-    store = ZarrStore(run)
+def test_deletion_without_space_reports_consolidated_metadata(store: ZarrStore, layout: dict[str, Any]) -> None:
     create_array(store, 12, layout)
     group = zarr.consolidate_metadata(store)
     with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="still lists"):
@@ -154,8 +148,7 @@ def test_deletion_without_space_reports_consolidated_metadata(run: epochstore.Ru
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_shrink_covers_an_unfinished_cleanup(run: epochstore.Run, layout: dict[str, Any]) -> None:
-    store = ZarrStore(run)
+def test_shrink_covers_an_unfinished_cleanup(store: ZarrStore, layout: dict[str, Any]) -> None:
     array = create_array(store, 12, layout)
     with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage):
         array.resize(5)
@@ -164,8 +157,7 @@ def test_shrink_covers_an_unfinished_cleanup(run: epochstore.Run, layout: dict[s
 
 
 @pytest.mark.xfail(reason="a full pool has no space for the deletion's marker", raises=AssertionError, strict=True)
-def test_failed_deletion_without_space_leaves_no_elements(run: epochstore.Run) -> None:
-    store = ZarrStore(run)
+def test_failed_deletion_without_space_leaves_no_elements(store: ZarrStore) -> None:
     create_array(store, 12, LAYOUTS[0])
     with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="may remain"):
         patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
@@ -174,13 +166,13 @@ def test_failed_deletion_without_space_leaves_no_elements(run: epochstore.Run) -
     assert not np.any(zarr.create_array(store, name="a", shape=12, dtype="i4", chunks=(2,))[:])
 
 
-def test_dask_append_repeats_a_conflicting_chunk_write(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_dask_append_repeats_a_conflicting_chunk_write(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
     def commit_blobs(store: ZarrStore, conditions: Any, updates: Any) -> int:
         if "a/c/0" in updates and next(write_indexes) == 0:
             raise epochstore.ConditionFailedError("injected")
         return original(store, conditions, updates)
 
-    store, original, write_indexes = ZarrStore(run), ZarrStore._commit_blobs, itertools.count()
+    original, write_indexes = ZarrStore._commit_blobs, itertools.count()
     xarray.Dataset({"a": ("time", [1])}).to_zarr(store, encoding={"a": {"chunks": (4,)}})
     monkeypatch.setattr(ZarrStore, "_commit_blobs", commit_blobs)
     xarray.Dataset({"a": ("time", [2])}).chunk().to_zarr(store, append_dim="time")
@@ -188,8 +180,7 @@ def test_dask_append_repeats_a_conflicting_chunk_write(run: epochstore.Run, monk
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_paused_assignment_does_not_outlive_its_elements(run: epochstore.Run, is_deleted: bool) -> None:
-    store = ZarrStore(run)
+def test_paused_assignment_does_not_outlive_its_elements(store: ZarrStore, is_deleted: bool) -> None:
     array = create_array(store, 8, LAYOUTS[0])
 
     def remove_elements() -> None:
@@ -204,8 +195,8 @@ def test_paused_assignment_does_not_outlive_its_elements(run: epochstore.Run, is
     assert read_after_growth(store) == [7, 6]
 
 
-def test_failed_assignment_stores_no_further_chunk(run: epochstore.Run) -> None:
-    array = create_array(ZarrStore(run), 200, LAYOUTS[0])
+def test_failed_assignment_stores_no_further_chunk(store: ZarrStore) -> None:
+    array = create_array(store, 200, LAYOUTS[0])
 
     async def assign_twice() -> None:
         with pytest.raises(epochstore.UnavailableError):
@@ -219,8 +210,7 @@ def test_failed_assignment_stores_no_further_chunk(run: epochstore.Run) -> None:
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
-def test_paused_consolidation_keeps_a_later_one(run: epochstore.Run, zarr_format: int) -> None:
-    store = ZarrStore(run)
+def test_paused_consolidation_keeps_a_later_one(store: ZarrStore, zarr_format: int) -> None:
     array = create_array(store, 2, {"zarr_format": zarr_format})
     with contextlib.ExitStack() as stack:
 
@@ -236,8 +226,7 @@ def test_paused_consolidation_keeps_a_later_one(run: epochstore.Run, zarr_format
     assert zarr.open_consolidated(store)["a"].shape == (3,)
 
 
-def test_concurrent_creation_is_refused_or_opens_the_array(run: epochstore.Run) -> None:
-    store = ZarrStore(run)
+def test_concurrent_creation_is_refused_or_opens_the_array(store: ZarrStore) -> None:
     with (
         intercept_call(ZarrStore, "_commit_blobs", 0, lambda: create_array(store, 2, {})),
         pytest.raises(zarr.errors.ContainsArrayError),
@@ -254,17 +243,16 @@ def test_shard_read_sees_one_version(run: epochstore.Run, is_url: bool) -> None:
     options = {"storage_options": {"pool": run.pool.path}} if is_url else {}
     array = zarr.create_array(store, shape=4, chunks=(1,), shards=(4,), dtype="i4", compressors=None, **options)
     array[3] = 3
-    owner, name = (FileSystem, "_read_slice") if is_url else (ZarrStore, "_read_blob")
+    owner, name = type(array.store), "_read_blob"
     with intercept_call(owner, name, 1, lambda: array.__setitem__(0, 9)) as has_run:
         assert array[3] == 3
     assert has_run.is_set()
 
 
-def test_failed_dataset_append_keeps_variables_aligned(run: epochstore.Run) -> None:
+def test_failed_dataset_append_keeps_variables_aligned(store: ZarrStore) -> None:
     def build_record(value: int) -> xarray.Dataset:
         return xarray.Dataset({name: ("time", [value]) for name in "ab"})
 
-    store = ZarrStore(run)
     build_record(0).to_zarr(store)
     for commit_index in itertools.count():
         with (

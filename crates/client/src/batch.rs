@@ -222,7 +222,8 @@ impl Batch<'_> {
         self.conditions.iter().any(|(key, expected_epoch)| expected_epoch.is_some() && array.is_owned_by(key))
     }
 
-    /// Returns each array that the batch writes or punches, once.
+    /// Returns each array that the batch writes or punches, once. It omits those whose owner must be absent, because
+    /// the batch creates them.
     fn list_arrays(&self) -> Vec<Array> {
         let mut arrays = Vec::from_iter(self.updates.iter().filter_map(|update| match update {
             Update::ArrayWrite(write) => Some(write.get_array().clone()),
@@ -231,6 +232,7 @@ impl Batch<'_> {
         }));
         arrays.sort_by_key(Array::get_object);
         arrays.dedup_by_key(|array| array.get_object());
+        arrays.retain(|array| !self.conditions.iter().any(|(key, epoch)| epoch.is_none() && array.is_owned_by(key)));
         arrays
     }
 

@@ -9,7 +9,8 @@ use futures::future::try_join_all;
 
 use crate::error::{quote_name, reject_argument};
 use crate::format::{
-    CHANGE_AKEY, Key, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY, Record, Shard, decode_value,
+    CHANGE_AKEY, Key, MARKER_AKEYS, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY, Record, Shard,
+    decode_value,
 };
 use crate::metadata::StoredRecord;
 use crate::transaction::Transaction;
@@ -159,7 +160,7 @@ impl FileSystem {
         .await
     }
 
-    fn choose_chunk_bytes(&self, requested: Option<u64>) -> Result<u64> {
+    pub(crate) fn choose_chunk_bytes(&self, requested: Option<u64>) -> Result<u64> {
         let server_count = self.get_container().get_pool().get_session().get_placement().get_map().servers.len();
         match requested {
             None if server_count <= SMALL_POOL_SERVER_COUNT_MAX => Ok(SMALL_POOL_CHUNK_BYTES),
@@ -246,12 +247,12 @@ impl Transaction<'_> {
         decode_lookup(directory, &values)
     }
 
-    fn put_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
+    pub(crate) fn put_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
         directory.build_entry_keys(name, node).iter().try_for_each(|key| self.put_value(key, &node))?;
         self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None).map(drop)
     }
 
-    fn remove_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
+    pub(crate) fn remove_entry(&mut self, directory: Node, name: &[u8], node: Node) -> Result<()> {
         self.remove_values(&directory.build_entry_keys(name, node))?;
         self.put_time(&directory.locate_name(name).build_key(CHANGE_AKEY), None).map(drop)
     }
@@ -279,10 +280,7 @@ impl Transaction<'_> {
     pub(crate) async fn destroy_node(&mut self, node: Node, name: &[u8]) -> Result<()> {
         let record = self.read_record(node).await.map_err(convert_removal_to_conflict)?;
         match node.kind {
-            NodeKind::File => {
-                self.remove_values(&[node.build_append_key()])?;
-                self.destroy_array(&self.file_system.attach_reserved_data(node, &record, Default::default())?)?
-            }
+            NodeKind::File => self.destroy_data(node, &record)?,
             NodeKind::Directory => {
                 // These are read before the listing, so an entry that the listing misses fails the commit.
                 let change_keys = node.build_shard_keys(CHANGE_AKEY);
@@ -291,10 +289,20 @@ impl Transaction<'_> {
                     return Err(FileError::NotEmpty(quote_name(name)));
                 }
                 self.remove_values(&change_keys)?;
+                self.remove_values(&MARKER_AKEYS.map(|akey| node.build_marker_key(akey)))?;
                 self.remove_values(&node.build_shard_keys(PRESENCE_AKEY))?;
             }
             NodeKind::SymbolicLink => {}
         }
+        self.remove_record(node)
+    }
+
+    pub(crate) fn destroy_data(&mut self, file: Node, record: &Record) -> Result<()> {
+        self.remove_values(&[file.build_append_key()])?;
+        self.destroy_array(&self.file_system.attach_reserved_data(file, record, Default::default())?)
+    }
+
+    pub(crate) fn remove_record(&mut self, node: Node) -> Result<()> {
         self.remove_values(&[node.build_record_key(), node.build_time_key()])
     }
 
@@ -329,7 +337,7 @@ fn report_conflict(description: &str) -> FileError {
     epochstore_client::Error::ConditionFailed(format!("{description} is being changed concurrently")).into()
 }
 
-fn build_lookup_keys(directory: Node, shard: Shard, name: &[u8]) -> Result<[Key; 2]> {
+pub(crate) fn build_lookup_keys(directory: Node, shard: Shard, name: &[u8]) -> Result<[Key; 2]> {
     check_directory(directory)?;
     if name.len() > NAME_BYTES_MAX {
         return Err(FileError::NameTooLong(quote_name(name)));
@@ -345,7 +353,7 @@ fn decode_lookup(directory: Node, values: &[Option<Versioned<Bytes>>]) -> Result
     Ok(values[1].as_ref().map(|stored| decode_value(&stored.value)).transpose()?)
 }
 
-fn check_presence(directory: Node, has_presence_key: bool) -> Result<()> {
+pub(crate) fn check_presence(directory: Node, has_presence_key: bool) -> Result<()> {
     if has_presence_key || directory == Node::ROOT { Ok(()) } else { Err(FileError::Removed(directory.describe())) }
 }
 

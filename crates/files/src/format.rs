@@ -7,6 +7,7 @@
 //! | a name | its [`Node`]. A hash of the name selects the shard, but a subdirectory is in all shards. |
 //! | [`PRESENCE_AKEY`] | empty; exists for as long as the directory does, except in the root |
 //! | [`CHANGE_AKEY`] | the [`StoredTime`] of the last change of the shard's names |
+//! | [`MARKER_AKEYS`] | the bytes of a [marker](crate::TreeItem::Marker); only in shard 0 |
 //! | NUL, `r`, node id | the [`Record`] of a node that was created in this shard, wherever it has moved since |
 //! | NUL, `t`, node id | that node's [`StoredTime`] |
 //! | NUL, `a`, node id | empty; put by every append to that file |
@@ -28,6 +29,7 @@ pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 pub(crate) const SHARD_COUNT: u8 = 16;
 pub(crate) const PRESENCE_AKEY: &[u8] = b"\0p";
 pub(crate) const CHANGE_AKEY: &[u8] = b"\0c";
+pub(crate) const MARKER_AKEYS: [&[u8]; 3] = [b"\0m0", b"\0m1", b"\0m2"];
 /// Below every name, and above every other akey.
 pub(crate) const NAME_LOWER_BOUND: &[u8] = b"\0\xff";
 pub(crate) const MODE_MASK: u16 = 0o7777;
@@ -147,6 +149,10 @@ impl Node {
             NodeKind::Directory => self.build_shard_keys(name),
             NodeKind::File | NodeKind::SymbolicLink => vec![self.locate_name(name).build_key(name)],
         }
+    }
+
+    pub(crate) fn build_marker_key(self, akey: &[u8]) -> Key {
+        self.get_shard(0).build_key(akey)
     }
 
     pub(crate) fn build_record_key(self) -> Key {

@@ -17,6 +17,7 @@
 //! ```
 
 mod append;
+mod conditional;
 mod creator;
 mod directory;
 mod error;
@@ -37,6 +38,7 @@ mod transaction;
 mod unlinked;
 mod write_queue;
 
+pub use conditional::TreeItem;
 pub use creator::Creator;
 pub use directory::{DirectoryEntry, NewNode};
 pub use error::{FileError, Result};

@@ -118,7 +118,7 @@ impl FileSystem {
 }
 
 /// Returns the names of a path, with `.` and `..` resolved lexically.
-fn split_path(path: &[u8]) -> Vec<&[u8]> {
+pub(crate) fn split_path(path: &[u8]) -> Vec<&[u8]> {
     let mut names = Vec::new();
     for name in path.split(|&byte| byte == b'/') {
         match name {

@@ -30,18 +30,33 @@ const LOOKUP_COUNT_MAX: usize = 64;
 /// A key, and the epoch of its blob's last write, or `None` if the blob must not exist.
 type Condition = (String, Option<u64>);
 
+/// The epoch of a blob's write, its length, and the requested bytes.
+pub(crate) type BlobTuple = (u64, usize, Py<PyBytes>);
+
 /// The bounds of a Python slice: a negative `start` counts from the end, and both are clipped to the length.
 #[derive(Clone, Copy)]
-struct Bounds {
-    start: isize,
-    stop: Option<usize>,
+pub(crate) struct Bounds {
+    pub(crate) start: isize,
+    pub(crate) stop: Option<usize>,
 }
 
 impl Bounds {
-    fn resolve(self, length: usize) -> Range<usize> {
+    pub(crate) fn resolve(self, length: usize) -> Range<usize> {
         let start = usize::try_from(self.start).unwrap_or(length.saturating_add_signed(self.start)).min(length);
         start..self.stop.unwrap_or(length).clamp(start, length)
     }
+}
+
+pub(crate) fn export_blob(py: Python<'_>, epoch: Epoch, length: usize, slices: &[Bytes]) -> PyResult<BlobTuple> {
+    let bytes = PyBytes::new_with(py, slices.iter().map(Bytes::len).sum(), |mut buffer| {
+        py.detach(|| {
+            for slice in slices {
+                buffer.split_off_mut(..slice.len()).expect("the lengths add up").copy_from_slice(slice);
+            }
+        });
+        Ok(())
+    })?;
+    Ok((epoch.0, length, bytes.unbind()))
 }
 
 fn find_parts(range: &Range<usize>) -> Range<usize> {
@@ -159,17 +174,8 @@ impl NativeBlobStore {
         start: isize,
         stop: Option<usize>,
         position: Position,
-    ) -> PyResult<Option<(u64, usize, Py<PyBytes>)>> {
+    ) -> PyResult<Option<BlobTuple>> {
         let blob = block_on(py, async || self.read_blob(key, Bounds { start, stop }, &position.into()).await)?;
-        let Some((epoch, length, slices)) = blob else { return Ok(None) };
-        let bytes = PyBytes::new_with(py, slices.iter().map(Bytes::len).sum(), |mut buffer| {
-            py.detach(|| {
-                for slice in slices {
-                    buffer.split_off_mut(..slice.len()).expect("the lengths add up").copy_from_slice(&slice);
-                }
-            });
-            Ok(())
-        })?;
-        Ok(Some((epoch.0, length, bytes.unbind())))
+        blob.map(|(epoch, length, slices)| export_blob(py, epoch, length, &slices)).transpose()
     }
 }

@@ -2,12 +2,15 @@
 
 use std::time::UNIX_EPOCH;
 
+use epochstore_client::{Epoch, Versioned};
 use epochstore_files::{
     AttributeChanges, BufferLimits, Creation, File, FileError, FileSystem, Metadata, Node, NodeKind, OpenOptions,
+    TreeItem,
 };
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 
+use crate::blob::{BlobTuple, Bounds, export_blob};
 use crate::buffer::{Memory, share_bytes};
 use crate::container::NativeContainer;
 use crate::convert::convert_error;
@@ -15,6 +18,16 @@ use crate::runtime::{ProcessLocal, block_on};
 
 /// The kind, size, permission bits and modification time in seconds.
 type MetadataTuple = (&'static str, u64, u16, f64);
+
+/// The path of a file and `None`, or that of a directory and the index of its marker.
+type ItemTuple = (Vec<u8>, Option<usize>);
+
+fn import_item((path, marker_index): ItemTuple) -> TreeItem {
+    match marker_index {
+        Some(index) => TreeItem::Marker(path, index),
+        None => TreeItem::File(path),
+    }
+}
 
 /// Like [`block_on`]. An error about a name becomes an `OSError`, and a failure of the pool never does.
 fn run_file_call<T: Send>(
@@ -41,6 +54,12 @@ fn export_metadata(Metadata { node, size, mode, modification_time, .. }: Metadat
 
 #[pyclass(frozen, name = "FileSystem")]
 pub(crate) struct NativeFileSystem(ProcessLocal<FileSystem>);
+
+impl NativeFileSystem {
+    fn select_epoch(&self, epoch: Option<u64>) -> FileSystem {
+        epoch.map_or_else(|| self.0.clone(), |epoch| self.0.with_epoch(Epoch(epoch)))
+    }
+}
 
 #[pymethods]
 impl NativeFileSystem {
@@ -75,6 +94,44 @@ impl NativeFileSystem {
 
     fn list_names(&self, py: Python<'_>, path: &[u8]) -> PyResult<Vec<Vec<u8>>> {
         Ok(run_file_call(py, self.0.list_path(path))?.into_iter().map(|entry| entry.name.into()).collect())
+    }
+
+    fn list_entries(&self, py: Python<'_>, path: &[u8], epoch: Option<u64>) -> PyResult<Vec<(Vec<u8>, &'static str)>> {
+        let entries = run_file_call(py, self.select_epoch(epoch).list_path(path))?;
+        Ok(entries.into_iter().map(|entry| (entry.name.into(), export_kind(entry.node))).collect())
+    }
+
+    fn read_versions(&self, py: Python<'_>, items: Vec<ItemTuple>) -> PyResult<Vec<Option<u64>>> {
+        let items = Vec::from_iter(items.into_iter().map(import_item));
+        let versions = run_file_call(py, self.0.read_versions(&items))?;
+        Ok(versions.into_iter().map(|version| version.map(|epoch| epoch.0)).collect())
+    }
+
+    fn read_item(
+        &self,
+        py: Python<'_>,
+        item: ItemTuple,
+        start: isize,
+        stop: Option<usize>,
+        epoch: Option<u64>,
+    ) -> PyResult<Option<BlobTuple>> {
+        let select_range = |length| Bounds { start, stop }.resolve(length);
+        let blob = run_file_call(py, self.select_epoch(epoch).read_item(&import_item(item), select_range))?;
+        blob.map(|Versioned { epoch, value: (length, bytes) }| export_blob(py, epoch, length, &[bytes])).transpose()
+    }
+
+    fn replace_items(
+        &self,
+        py: Python<'_>,
+        conditions: Vec<(ItemTuple, Option<u64>)>,
+        updates: Vec<(ItemTuple, Option<Bound<'_, PyAny>>)>,
+    ) -> PyResult<u64> {
+        let conditions = conditions.into_iter().map(|(item, epoch)| (import_item(item), epoch.map(Epoch)));
+        let updates = updates
+            .into_iter()
+            .map(|(item, value)| Ok((import_item(item), value.as_ref().map(share_bytes).transpose()?)))
+            .collect::<PyResult<Vec<_>>>()?;
+        Ok(run_file_call(py, self.0.replace_items(&Vec::from_iter(conditions), &updates))?.0)
     }
 
     fn create_directory(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {

@@ -1,0 +1,273 @@
+//! Replaces and removes whole files in one commit, on the condition that other files are unchanged.
+//!
+//! The version of a file is the epoch of its entry, so it changes with a replacement or a rename, and not with a write.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochstore_client::{Epoch, Error, Versioned};
+use epochstore_protocol::draw_random_bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::directory::{build_lookup_keys, check_presence, convert_removal_to_conflict};
+use crate::error::{quote_name, reject_argument};
+use crate::format::{Key, MARKER_AKEYS, PRESENCE_AKEY, decode_value};
+use crate::metadata::decode_record;
+use crate::paths::split_path;
+use crate::transaction::Transaction;
+use crate::{Creator, FileError, FileSystem, Node, NodeKind, OpenOptions, Result};
+
+const LOOKUP_CONCURRENCY_MAX: usize = 64;
+const PERMISSION_BITS: u16 = 0o777;
+
+/// Names a value that [`FileSystem::replace_items`] sets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TreeItem {
+    /// The contents of the file at this path.
+    File(Vec<u8>),
+    /// One of three small values of the directory at this path. Listings omit it, and it ends with the directory.
+    Marker(Vec<u8>, usize),
+}
+
+impl TreeItem {
+    /// Returns the names of the directory's path, and the item's akey.
+    fn split_names(&self) -> Result<(Vec<&[u8]>, &[u8])> {
+        let (Self::File(path) | Self::Marker(path, _)) = self;
+        let mut names = split_path(path);
+        let akey = match self {
+            Self::File(_) => names.pop(),
+            Self::Marker(_, index) => MARKER_AKEYS.get(*index).copied(),
+        };
+        Ok((names, akey.ok_or_else(|| reject_argument(format!("{} names no file or marker", quote_name(path))))?))
+    }
+}
+
+/// The stored state of an item or, if its directory does not exist, of the first missing name of its path.
+struct Lookup<'a> {
+    directory: Node,
+    has_directory: bool,
+    name: &'a [u8],
+    /// The presence key and the key of `name`.
+    keys: [Key; 2],
+    values: [Option<Versioned<Bytes>>; 2],
+}
+
+impl Lookup<'_> {
+    fn get_node(&self) -> Result<Option<Node>> {
+        let entry = self.values[1].as_ref().filter(|_| !MARKER_AKEYS.contains(&self.name));
+        Ok(entry.map(|stored| decode_value(&stored.value)).transpose()?)
+    }
+
+    fn get_version(&self) -> Result<Option<Epoch>> {
+        let is_item = self.has_directory && self.get_node()?.is_none_or(|node| node.kind != NodeKind::Directory);
+        Ok(self.values[1].as_ref().filter(|_| is_item).map(|stored| stored.epoch))
+    }
+}
+
+impl FileSystem {
+    /// Returns the read-only tree at `epoch`.
+    pub fn with_epoch(&self, epoch: Epoch) -> Self {
+        Self::new(self.get_container(), Some(epoch), Default::default())
+    }
+
+    /// Returns the version of each item that exists.
+    pub async fn read_versions(&self, items: &[TreeItem]) -> Result<Vec<Option<Epoch>>> {
+        let items = Vec::from_iter(items);
+        self.retry_conflicts(|| self.look_up_items(&items)).await?.iter().map(Lookup::get_version).collect()
+    }
+
+    /// Returns the length of one version of an item, and the bytes that `select_range` selects for that length.
+    pub async fn read_item(
+        &self,
+        item: &TreeItem,
+        select_range: impl Fn(usize) -> Range<usize>,
+    ) -> Result<Option<Versioned<(usize, Bytes)>>> {
+        self.retry_conflicts(|| async {
+            let lookup = self.look_up_items(&[item]).await?.remove(0);
+            let (Some(epoch), Some(stored)) = (lookup.get_version()?, &lookup.values[1]) else { return Ok(None) };
+            let value = match lookup.get_node()? {
+                Some(node) => self.read_slice(node, &select_range).await.map_err(convert_removal_to_conflict)?,
+                None => {
+                    let marker: Bytes = decode_value(&stored.value)?;
+                    (marker.len(), marker.slice(select_range(marker.len())))
+                }
+            };
+            Ok(Some(Versioned { epoch, value }))
+        })
+        .await
+    }
+
+    async fn read_slice(&self, node: Node, select_range: impl Fn(usize) -> Range<usize>) -> Result<(usize, Bytes)> {
+        let file = self.open_node(node, false).await?;
+        let length = file.get_size().await? as usize;
+        let (range, mut buffer) = (select_range(length), Vec::new());
+        buffer.try_reserve_exact(range.len()).map_err(|error| reject_argument(format!("range={range:?}: {error}")))?;
+        buffer.resize(range.len(), 0);
+        let byte_count = file.read_at(range.start as u64, &mut buffer).await?;
+        buffer.truncate(byte_count);
+        Ok((length, buffer.into()))
+    }
+
+    /// Sets distinct items, or removes them for `None`, in one commit, and returns its epoch. It first creates their
+    /// directories. It fails with [`Error::ConditionFailed`] unless each item of `conditions` has that version.
+    pub async fn replace_items(
+        &self,
+        conditions: &[(TreeItem, Option<Epoch>)],
+        updates: &[(TreeItem, Option<Bytes>)],
+    ) -> Result<Epoch> {
+        let attempt = || async { self.try_replace(conditions, updates).await.map_err(convert_removal_to_conflict) };
+        Ok(self.retry_conflicts(attempt).await??)
+    }
+
+    /// The inner error is a failed condition of the caller, which no further attempt can satisfy.
+    async fn try_replace(
+        &self,
+        conditions: &[(TreeItem, Option<Epoch>)],
+        updates: &[(TreeItem, Option<Bytes>)],
+    ) -> Result<Result<Epoch, Error>> {
+        let mut transaction = self.begin_transaction()?;
+        let items = Vec::from_iter(updates.iter().map(|(item, _)| item).chain(conditions.iter().map(|(item, _)| item)));
+        let lookups = loop {
+            let lookups = self.look_up_items(&items).await?;
+            for (lookup, (_, expected_epoch)) in lookups[updates.len()..].iter().zip(conditions) {
+                if lookup.get_version()? != *expected_epoch {
+                    return Ok(Err(Error::ConditionFailed(format!("{} has changed", quote_name(lookup.name)))));
+                }
+            }
+            if !self.create_missing_directories(updates, &lookups).await? {
+                break lookups;
+            }
+        };
+        let states = BTreeMap::from_iter(lookups.iter().flat_map(|lookup| lookup.keys.iter().zip(&lookup.values)));
+        for (key, stored) in states {
+            transaction.require_value(key, stored.as_ref().map(|stored| stored.epoch))?;
+        }
+        let records = self.read_inherited_records(&lookups[..updates.len()]).await?;
+        let creator = Creator::from_process(OpenOptions::CREATE.mode);
+        for (((item, value), lookup), record) in updates.iter().zip(&lookups).zip(records) {
+            match (item, value) {
+                (_, None) if lookup.get_version()?.is_none() => {}
+                (TreeItem::Marker(..), None) => transaction.remove_values(&lookup.keys[1..])?,
+                (TreeItem::Marker(..), Some(value)) => transaction.put_value(&lookup.keys[1], value)?,
+                (TreeItem::File(_), _) => transaction.replace_file(lookup, record, creator, value.clone())?,
+            }
+        }
+        // As in a rename, no intent may guard the key for which two commits compete.
+        lookups.first().inspect(|lookup| transaction.set_coordinating_key(&lookup.keys[1]));
+        transaction.commit().await.map(Ok)
+    }
+
+    /// Returns whether a directory was missing.
+    async fn create_missing_directories(
+        &self,
+        updates: &[(TreeItem, Option<Bytes>)],
+        lookups: &[Lookup<'_>],
+    ) -> Result<bool> {
+        let mut paths = Vec::new();
+        for ((item, value), lookup) in updates.iter().zip(lookups) {
+            if value.is_some() && !lookup.has_directory {
+                paths.push(item.split_names()?.0.join(&b'/'));
+            }
+        }
+        paths.sort_unstable();
+        paths.dedup();
+        for path in &paths {
+            match self.create_directories(path).await {
+                // An empty ancestor has been removed meanwhile.
+                Err(FileError::NotFound(description)) => return Err(FileError::Removed(description)),
+                result => result?,
+            };
+        }
+        Ok(!paths.is_empty())
+    }
+
+    /// Reads the record of each existing node, and else that of its directory.
+    async fn read_inherited_records(&self, lookups: &[Lookup<'_>]) -> Result<Vec<Option<Versioned<Bytes>>>> {
+        let build_key = |lookup: &Lookup| Ok(lookup.get_node()?.unwrap_or(lookup.directory).build_record_key());
+        let keys: Vec<_> = lookups.iter().map(build_key).collect::<Result<_>>()?;
+        Ok(self.read_values(&keys).await?.value)
+    }
+
+    /// Fails with a conflict if one of the directories is created or removed meanwhile.
+    async fn look_up_items<'a>(&self, items: &[&'a TreeItem]) -> Result<Vec<Lookup<'a>>> {
+        let paths: Vec<_> = items.iter().map(|item| item.split_names()).collect::<Result<_>>()?;
+        let mut directory_paths = Vec::from_iter(paths.iter().map(|(names, _)| names));
+        directory_paths.sort_unstable();
+        directory_paths.dedup();
+        let searches = Vec::from_iter(directory_paths.iter().map(|names| self.find_last_directory(names)));
+        let directories: Vec<_> = stream::iter(searches).buffered(LOOKUP_CONCURRENCY_MAX).try_collect().await?;
+        let mut lookups = Vec::new();
+        for (item, (names, name)) in items.iter().zip(&paths) {
+            let (directory, missing_name) = directories[directory_paths.partition_point(|&other| other < names)];
+            let name = missing_name.unwrap_or(name);
+            let keys = match (item, missing_name) {
+                (TreeItem::Marker(..), None) => [PRESENCE_AKEY, name].map(|akey| directory.build_marker_key(akey)),
+                _ => build_lookup_keys(directory, directory.locate_name(name), name)?,
+            };
+            lookups.push(Lookup { directory, has_directory: missing_name.is_none(), name, keys, values: [None, None] });
+        }
+        let keys = Vec::from_iter(lookups.iter().flat_map(|lookup| lookup.keys.clone()));
+        for (lookup, values) in lookups.iter_mut().zip(self.read_values(&keys).await?.value.chunks(2)) {
+            lookup.values.clone_from_slice(values);
+            check_presence(lookup.directory, values[0].is_some()).map_err(convert_removal_to_conflict)?;
+            if !lookup.has_directory && lookup.get_node()?.is_some_and(|node| node.kind == NodeKind::Directory) {
+                return Err(Error::ConditionFailed(format!("{} is being created", quote_name(lookup.name))).into());
+            }
+        }
+        Ok(lookups)
+    }
+
+    /// Returns the last directory that exists along `names`, and the next name if there is one.
+    async fn find_last_directory<'a>(&self, names: &[&'a [u8]]) -> Result<(Node, Option<&'a [u8]>)> {
+        let mut directory = Node::ROOT;
+        for name in names {
+            directory = match self.look_up_subdirectory(directory, name).await {
+                Err(FileError::NotFound(_) | FileError::NotDirectory(_)) => return Ok((directory, Some(name))),
+                result => result.map_err(convert_removal_to_conflict)?,
+            };
+        }
+        Ok((directory, None))
+    }
+}
+
+impl Transaction<'_> {
+    /// Removes the file of `lookup`, and creates one with `contents` and the same permissions.
+    fn replace_file(
+        &mut self,
+        lookup: &Lookup<'_>,
+        inherited_record: Option<Versioned<Bytes>>,
+        creator: Creator,
+        contents: Option<Bytes>,
+    ) -> Result<()> {
+        let Lookup { directory, name, .. } = *lookup;
+        let old_node = lookup.get_node()?;
+        let inherited = decode_record(old_node.unwrap_or(directory), inherited_record.as_ref())?;
+        let mut record = creator.build_record(&inherited, false);
+        if let Some(old_node) = old_node {
+            self.file_system.check_open(old_node, &quote_name(name), true)?;
+            self.require_value(&old_node.build_record_key(), inherited_record.map(|stored| stored.epoch))?;
+            self.destroy_data(old_node, &inherited)?;
+            self.remove_record(old_node)?;
+            (record.mode, record.user_id, record.group_id) =
+                (inherited.mode & PERMISSION_BITS, inherited.user_id, inherited.group_id);
+        }
+        let Some(contents) = contents else {
+            return old_node.map_or(Ok(()), |old_node| self.remove_entry(directory, name, old_node));
+        };
+        let (id, length) = (u128::from_le_bytes(draw_random_bytes()?), contents.len() as u64);
+        let node = Node { id, kind: NodeKind::File, record_shard: directory.locate_name(name) };
+        record.chunk_bytes = self.file_system.choose_chunk_bytes(None)?;
+        record.reserved_bytes = record.chunk_bytes.max(length);
+        self.put_entry(directory, name, node)?;
+        self.require_value(&node.build_record_key(), None)?;
+        self.put_value(&node.build_record_key(), &record)?;
+        self.put_time(&node.build_time_key(), None)?;
+        if length > 0 {
+            let seen_epoch = self.file_system.get_container().get_pool().get_session().get_seen_epoch();
+            let data = self.file_system.attach_reserved_data(node, &record, seen_epoch)?;
+            self.write_array(&data, (0..length).into(), contents)?;
+        }
+        Ok(())
+    }
+}

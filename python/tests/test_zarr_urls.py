@@ -1,0 +1,84 @@
+"""What is specific to Zarr at an `epochstore://` URL. The other Zarr tests also run there."""
+
+from __future__ import annotations
+
+import concurrent.futures
+import os
+import pickle
+import subprocess
+import sys
+from typing import Any
+
+import numpy as np
+import pytest
+import zarr
+
+import epochstore
+from epochstore.files import FileSystem
+
+
+def open_group(run: epochstore.Run, path: str = "data.zarr", mode: Any = "a", **options: Any) -> Any:
+    storage_options = {"pool": run.pool.path, **options}
+    return zarr.open_group(f"epochstore://{run.name}/{path}", mode=mode, storage_options=storage_options)
+
+
+def run_program(run: epochstore.Run, source: str) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-c", f"url = 'epochstore://{run.name}/data.zarr'\n{source}"]
+    environment = os.environ | {"EPOCHSTORE_POOL": str(run.pool.path)}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("path", ["", "data.zarr"])
+def test_keys_are_files(run: epochstore.Run, path: str) -> None:
+    group, file_system = open_group(run, path), FileSystem(run)
+    array = group.create_array("a", data=np.ones((2, 2), "u1"), chunks=(1, 2), compressors=None)
+    assert file_system.cat_file(f"{path}/a/c/1/0") == b"\1\1"
+    run.create_snapshot("first")
+    file_system.pipe_file(f"{path}/a/c/1/0", b"\2\3")
+    assert pickle.loads(pickle.dumps(array))[1].tolist() == [2, 3]
+    del group["a"]
+    assert file_system.ls(path, detail=False) == [os.path.join("/", path, "zarr.json")]
+    assert open_group(run, path, "r", snapshot="first")["a"][1].tolist() == [1, 1]
+    group.create_group("b")
+    assert not [*open_group(run, path, "w")]
+
+
+def test_urls_of_different_depths_detect_each_other(run: epochstore.Run) -> None:
+    stale = open_group(run).create_array("inner/a", data=np.ones(8), chunks=(2,))
+    open_group(run, "data.zarr/inner")["a"].resize(2)
+    with pytest.raises(epochstore.ConditionFailedError):
+        stale[4:] = 5
+
+
+@pytest.mark.parametrize("store_source", ["url", "fsspec.get_mapper(url)"])
+def test_processes_keep_all_appends(run: epochstore.Run, store_source: str) -> None:
+    open_group(run).create_array("a", shape=(0,), chunks=(4,), dtype="i4")
+    source = f"import fsspec\nstore = {store_source}\nimport zarr\narray = zarr.open_group(store)['a']\n"
+    sources = [f"{source}for value in range({first}, 60, 3): array.append([value])" for first in range(3)]
+    with concurrent.futures.ThreadPoolExecutor(3) as threads:
+        for result in threads.map(run_program, [run] * 3, sources):
+            assert result.returncode == 0, result.stderr
+    assert sorted(open_group(run)["a"][:]) == [*range(60)]
+
+
+def test_replacements_succeed_without_history(pool: epochstore.Pool) -> None:
+    run = pool.container("zarr-without-history", create=True, history_window=0)
+    array = open_group(run).create_array("a", shape=(8, 1 << 16), chunks=(1, 1 << 16), dtype="u1", compressors=None)
+    for value in range(1, 50):
+        array[:] = value
+        assert np.all(array[:] == value)
+
+
+def test_unsupported_version_can_only_read(run: epochstore.Run) -> None:
+    open_group(run).create_array("a", data=np.ones(2, "i4"))
+    source = "import zarr\nzarr.__version__ = '3.2.0'\na = zarr.open_group(url)['a']\nprint(a[:])\na[0] = 2"
+    result = run_program(run, source)
+    assert result.stdout == "[1 1]\n"
+    assert "writing to an epochstore:// URL does not support zarr 3.2.0" in result.stderr
+
+
+def test_write_through_a_cache_is_refused(run: epochstore.Run) -> None:
+    array = open_group(run).create_array("a", data=np.ones(2, "i4"))
+    result = run_program(run, "import zarr\nzarr.open_group(f'simplecache::{url}')['a'][0] = 2")
+    assert "could undo another writer's" in result.stderr
+    assert array[0] == 1
