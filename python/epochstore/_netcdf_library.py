@@ -197,7 +197,7 @@ class FileWriter:
             _call_library("nc_def_var_deflate", *address, storage["is_shuffled"], level > 0, level)
         if storage["has_checksum"]:
             _call_library("nc_def_var_fletcher32", *address, True)
-        if storage["is_big_endian"] and not get_enum_members(array.dtype):
+        if storage["is_big_endian"] and array.dtype.kind in "iuf" and not get_enum_members(array.dtype):
             _call_library("nc_def_var_endian", *address, _NC_ENDIAN_BIG)
 
     def _write_attributes(
