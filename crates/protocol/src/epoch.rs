@@ -11,8 +11,8 @@ const GROUP_BITS: u32 = 14;
 const TICK_MICROSECONDS: u64 = 4;
 const TICK_MAX: u64 = u64::MAX >> GROUP_BITS;
 /// How far requests can push epochs beyond the pool time. All containers of a group share its epochs, and derive
-/// times from them. It exceeds the 30 s by which a step of its monotonic clock can advance one server's pool time.
-const EPOCH_LEAD_MAX: Duration = Duration::from_secs(60);
+/// times from them. Groups must serve while two servers' values of the pool time differ by up to an hour.
+const EPOCH_LEAD_MAX: Duration = Duration::from_secs(61 * 60);
 /// How far the generation of an id or a copy can be beyond the pool time.
 const GENERATION_LEAD_MAX: Duration = Duration::from_secs(24 * 3600);
 

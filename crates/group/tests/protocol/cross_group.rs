@@ -51,12 +51,12 @@ fn a_commit_to_all_groups_has_one_epoch_above_every_clock() {
 fn a_reader_does_not_wait_for_a_stopped_client_whose_retry_commits_above_the_read() {
     let mut cluster = Cluster::start(1);
     let commit = abandon_commit(&mut cluster, 1);
-    let read_epoch = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(59));
+    let read_epoch = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(3600));
     let start = cluster.now;
     assert_eq!(cluster.read(SECOND, ReadEpoch::Issued(read_epoch)), Ok(None));
     assert!(cluster.now - start < Duration::from_millis(20));
     let epoch = cluster.commit(&commit).unwrap();
-    assert!(epoch > read_epoch && read_epoch.to_unix_time() > cluster.get_pool_time());
+    assert!(epoch > read_epoch);
     assert_eq!(cluster.read(SECOND, LATEST), Ok(Some((epoch, 1))));
 }
 

@@ -58,9 +58,9 @@ fn the_pool_time_continues_from_stored_state_after_all_clocks_are_set_back() {
 }
 
 #[test]
-fn no_request_closes_an_epoch_over_a_minute_ahead() {
+fn no_request_closes_an_epoch_over_61_minutes_ahead() {
     let mut cluster = Cluster::start(1);
-    for lead_seconds in [70, 7200, 300 * 24 * 3600] {
+    for lead_seconds in [3670, 7200, 300 * 24 * 3600] {
         let epoch = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(lead_seconds));
         let result = cluster.call_group(FIRST, GroupRequest::Close(epoch));
         assert!(matches!(result, Err(Error::GroupNotReady { .. } | Error::EpochInFuture { .. })), "{result:?}");
@@ -70,7 +70,7 @@ fn no_request_closes_an_epoch_over_a_minute_ahead() {
 
 #[test]
 fn a_start_with_slightly_earlier_clocks_delays_no_commit() {
-    for offset_seconds in [-30, -100, -1800, -3650, -7200] {
+    for offset_seconds in [-1800, -3700, -5400, -7250, -10_800] {
         let mut cluster = Cluster::start(1);
         let (first_epoch, _) = cluster.write(&[FIRST], 1);
         restart_with_clock_offset(&mut cluster, offset_seconds);
