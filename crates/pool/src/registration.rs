@@ -143,27 +143,30 @@ async fn register_process(node: &Arc<Node>, process_token: u64) -> Result<Server
     }
 }
 
-/// Fails if `pool recover` has lost a change that this process has. Updates reveal that only if their versions are higher.
+/// Fails if `pool recover` has lost a map that this process has. Updates reveal that only if their versions are higher.
 async fn verify_recovered_history(node: &Arc<Node>, process_token: u64) -> Result<()> {
+    let mut verified_term = 0;
     loop {
-        let registration = node.view.wait_for_state(|ViewState { publication, leader, .. }| {
-            let known_term = publication.origin.get_last_entry()?.leader_id.term;
-            follows_recovery(leader.as_ref()?, known_term)
-                .then(|| Registration {
-                    address: node.get_address().into(),
-                    // It matches no entry, so the request changes nothing.
-                    previous: Incarnation(u32::MAX),
-                    process_token,
-                    known_map: Some((publication.get_versions().map, publication.stamp)),
-                    known_versions: publication.get_branched_versions(),
-                })
-                .filter(|_| leader.as_ref().is_some_and(|leader| leader.lineage == publication.stamp.lineage))
+        let recovery = node.view.wait_for_state(|ViewState { publication, leader, .. }| {
+            let leader = leader.as_ref().filter(|leader| leader.lineage == publication.stamp.lineage)?;
+            // The catalog proves nothing, because a recovered one replaces that of any server.
+            let known_term = publication.origin.map_entry?.leader_id.term.max(verified_term);
+            follows_recovery(leader, known_term).then(|| (leader.leadership.0, publication.clone()))
         });
-        let request = LeaderRequest::Register(registration.await);
-        if let Err(error @ Error::Corrupt(_)) = call_leader::<Option<ServerInstance>>(node, request).await {
-            return Err(error);
+        let (term, publication) = recovery.await;
+        let registration = Registration {
+            address: node.get_address().into(),
+            // It matches no entry, so the request changes nothing.
+            previous: Incarnation(u32::MAX),
+            process_token,
+            known_map: Some((publication.get_versions().map, publication.stamp)),
+            known_versions: publication.get_branched_versions(),
+        };
+        match call_leader::<Option<ServerInstance>>(node, LeaderRequest::Register(registration)).await {
+            Ok(_) => verified_term = term,
+            Err(error @ Error::Corrupt(_)) => return Err(error),
+            Err(_) => sleep(RETRY_DELAY).await,
         }
-        sleep(RETRY_DELAY).await;
     }
 }
 
