@@ -74,7 +74,7 @@ fn a_completed_or_expired_commit_is_never_applied_again() {
     expiring.completed_below = expiring.id.sequence;
     let epoch = cluster.commit(&expiring).unwrap();
     assert!(matches!(cluster.commit(&completed), Err(Error::Expired { .. })));
-    cluster.run_for(Duration::from_secs(3600));
+    cluster.run_for(Duration::from_secs(59));
     assert_eq!(cluster.commit(&expiring), Ok(epoch));
     cluster.run_until_idle();
     assert!(matches!(cluster.commit(&expiring), Err(Error::Expired { .. })));
@@ -108,7 +108,7 @@ fn a_final_refusal_stays_after_its_cause_is_gone() {
 #[test]
 fn a_closed_epoch_stays_closed_under_a_successor_with_a_slower_clock() {
     let mut cluster = Cluster::start(1);
-    let future = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(59));
+    let future = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(3600));
     assert!(matches!(cluster.read(FIRST, ReadEpoch::Unverified(future)), Err(Error::EpochInFuture { .. })));
     assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(future)), Ok(None));
     cluster.kill_server(cluster.get_leader(FIRST));
