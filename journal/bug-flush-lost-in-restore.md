@@ -21,3 +21,4 @@ that spans a restart of all servers was rejected, because that is a tolerated fa
 evidence at all, so only `writer_count` or the coverage check can refuse such a commit.
 
 **Tests.** The cases `restored_pool_commits_attempt_without_puts` and `restored_pool_drops_finished_rank_flush`.
+`device_rollback_drops_finished_rank_flush` shows the limit.

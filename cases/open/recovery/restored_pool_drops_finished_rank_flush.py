@@ -18,13 +18,15 @@ with pickle.loads(bytes.fromhex(sys.argv[1])) as rank:
 """
 
 
-def check_behaviour(pool):
+def check_behaviour(pool, keeps_run_markers=False):
     attempt = pool.open_run().begin_checkpoint(1)
     attempt.define("field", (2, 1024), "u8", fill_value=0)
     handle = pickle.dumps(attempt)
     attempt.flush()
     pool.stop_servers()
     run_process("cp", "-a", "--sparse=always", pool.directory, "backup", check=True)
+    for path in pool.directory.rglob("run-marker") if keeps_run_markers else ():
+        run_process("ln", "--force", path, "backup" / path.relative_to(pool.directory), check=True)
     pool.start_servers()
     run_python("-c", RANK_SOURCE, handle.hex(), check=True)
     pool.stop_servers()
