@@ -52,6 +52,8 @@ const SEED_GROWTH_FACTOR: usize = 3;
 const REFUSAL_COUNT_MAX: usize = 3;
 /// A fetch tries at most this many servers of the cached map before it tries the seeds.
 const MAPPED_CANDIDATE_COUNT_MAX: usize = 64;
+/// The mean delay after a connection attempt that no seed has answered. Each dials every seed, from every rank of a job.
+const CONNECT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A seed remains the contact only if that concentrates the clients by less than this factor.
 const SEED_CONCENTRATION_MAX: usize = 4;
 
@@ -210,6 +212,7 @@ impl Session {
             {
                 return Err(error);
             }
+            sleep(add_jitter(CONNECT_RETRY_DELAY.min(self.shared.options.timeout / 4), draw_random_number())).await;
         }
         if maps.seeds.len() * SEED_CONCENTRATION_MAX <= self.get_placement().get_map().servers.len()
             && let Some(seed) = maps.contact.lock().take()
