@@ -1,7 +1,7 @@
 //! Changes a group's layout for its slow servers. See `journal/slow-members.md`.
 
 use epochstore_protocol::{
-    Generation, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PoolMap, ServerId, ServerState, StripeId,
+    Generation, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, PoolMap, ServerId, ServerState, StripeId,
 };
 
 use crate::domains::FaultDomains;
@@ -55,7 +55,7 @@ pub(crate) fn add_substitutes(
     // Every order of the candidates fills each fault domain equally far, so one stripe shows the width of all.
     let stripe = StripeId { generation: Generation(0), client: 0, sequence: 0 };
     match layout.choose_holders(stripe, regular_member_count).count() {
-        ..INDEX_REPLICA_COUNT => substitution.avoided_members.clear(),
+        ..=PARITY_FRAGMENT_COUNT => substitution.avoided_members.clear(),
         width => substitution.stripe_width_max = width,
     }
     layout.substitution = Some(substitution);

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
-use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance, ServerState, SlowCause};
+use epochstore_protocol::{
+    MapVersion, PARITY_FRAGMENT_COUNT, PoolMap, Result, ServerId, ServerInstance, ServerState, SlowCause,
+};
 
 use super::Leader;
 use super::redundancy::fetch_group_statuses;
@@ -61,13 +63,20 @@ impl Leader {
         changed_version: MapVersion,
         cause: Option<SlowCause>,
     ) -> Result<()> {
-        let (is_slow, is_full) = (cause.is_some(), cause == Some(SlowCause::AvailableSpace));
-        let map = self.get_map()?;
+        let (is_slow, map) = (cause.is_some(), self.get_map()?);
+        let is_bound_ignored = match cause {
+            Some(SlowCause::AvailableSpace) => true,
+            // TCP carries almost nothing over a lossy link, so any pool avoids as many such servers as may fail.
+            Some(SlowCause::PacketLoss) => {
+                map.servers.iter().filter(|entry| entry.state.is_slow()).count() < PARITY_FRAGMENT_COUNT
+            }
+            _ => false,
+        };
         let entry =
             map.get_server(server).filter(|entry| entry.changed_version == changed_version && entry.state.is_up());
-        let Some(entry) =
-            entry.filter(|entry| !is_slow || is_full || entry.state.is_slow() || is_another_slow_server_allowed(&map))
-        else {
+        let Some(entry) = entry.filter(|entry| {
+            !is_slow || is_bound_ignored || entry.state.is_slow() || is_another_slow_server_allowed(&map)
+        }) else {
             return Ok(());
         };
         let Some(mut state) = choose_next_state(entry.state, is_slow) else { return Ok(()) };
@@ -81,7 +90,7 @@ impl Leader {
         }
         tracing::warn!(%server, ?state, "changing the speed of a server");
         let instance = ServerInstance { server, incarnation: entry.incarnation };
-        let create_change = if is_full { MembershipChange::MarkFull } else { MembershipChange::SetSpeed };
+        let create_change = if is_bound_ignored { MembershipChange::MarkFull } else { MembershipChange::SetSpeed };
         self.change_membership(create_change(instance, state)).await
     }
 }

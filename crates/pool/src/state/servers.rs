@@ -42,7 +42,7 @@ pub enum MembershipChange {
     /// Marks a failed instance `Down`, unless automatic exclusion is paused.
     MarkDown(ServerInstance),
     /// Like `SetSpeed` to a slow state, however many are slow. Load cannot cause a lack of space, and a full member stops
-    /// all writes.
+    /// all writes. A member with a lossy link stops them too.
     MarkFull(ServerInstance, ServerState),
 }
 
