@@ -11,7 +11,8 @@ discarded its `PermissionDenied`, so calls kept trying a failed server of the ol
 **Fix.** Both extensions are gone. A connect, grant, successful reply or part of a reply that comes after a wait of 1 s is progress, and that wait is
 queue time. The timeout counts from the start of the first failed attempt. Attempts that are not refused deduct queue time, up to three timeouts,
 because a silent server cannot be told from a starved connection there. Queue time also postpones the replacement of a silent connection. A denied map fetch ends the retries. `connect` retries once a second until its timeout,
-except in `status`.
+except in `status`. Python's threads then took one timeout each, in turn, which `descriptor_exhaustion_fails_devices` showed. They now wait only for a connection
+with the same options, and share its failure.
 
 **Rejected.** No deduction at all: on a saturated link a few of many connections stay silent by chance.
 

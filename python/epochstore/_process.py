@@ -7,6 +7,7 @@ use attaches a new native object to the process's own connection.
 from __future__ import annotations
 
 import atexit
+import copy
 import multiprocessing.util
 import os
 import sys
@@ -19,7 +20,7 @@ from datetime import timedelta
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from epochstore import _native
-from epochstore.errors import Error, NotFoundError
+from epochstore.errors import Error, NotFoundError, UnavailableError
 
 NativeT = TypeVar("NativeT")
 _exit_process = os._exit
@@ -46,7 +47,9 @@ class ProcessState:
     def __init__(self) -> None:
         self.attach_lock = threading.RLock()
         # Reentrant, because a signal handler may connect while it interrupts another `connect`.
-        self._connect_lock = threading.RLock()
+        self._connect_locks: dict[tuple[str, ConnectionOptions], threading.RLock] = {}
+        # The start time and the error of the last failed attempt.
+        self._connect_failures: dict[tuple[str, ConnectionOptions], tuple[float, Error]] = {}
         self._connections: dict[tuple[str, ConnectionOptions], tuple[object, _native.Pool]] = {}
         self._open_readers: set[_native.Reader] = set()
         self._cleanup_deadlines: dict[_native.Task, float] = {}
@@ -60,10 +63,20 @@ class ProcessState:
             file_version = (status.st_ino, status.st_mtime_ns)
         except OSError:
             file_version = None
-        with self._connect_lock:
-            entry = self._connections.get((path, options))
+        key, call_time = (path, options), time.monotonic()
+        with self._connect_locks.setdefault(key, threading.RLock()):
+            entry = self._connections.get(key)
             if entry is None or entry[0] != file_version:
-                entry = self._connections[path, options] = (file_version, _native.Pool(path, *options))
+                # A failed attempt takes the timeout, so the threads that have waited for all of it share its error.
+                failure, attempt_time = self._connect_failures.get(key), time.monotonic()
+                if failure is not None and failure[0] > call_time:
+                    raise copy.copy(failure[1])
+                try:
+                    entry = self._connections[key] = (file_version, _native.Pool(path, *options))
+                except UnavailableError as error:
+                    # The copy has no traceback, which would keep the caller's objects alive.
+                    self._connect_failures[key] = (attempt_time, copy.copy(error))
+                    raise
             return entry[1]
 
     def track_reader(self, owner: object, reader: _native.Reader) -> None:
