@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ChunkRegion, ContainerId, Epoch, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId,
+    ChunkRegion, ContainerId, Epoch, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId, Span,
     StripeId, StripeLocation, StripeSlice, ValueKey,
 };
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
@@ -58,7 +59,7 @@ pub struct HolderChange {
     pub new_holder: ServerId,
 }
 
-/// Describes the payload of one new stripe. Read `slices`, store the result of [`Self::build_payload`], then log
+/// Describes the payload of one new stripe. Read [`Self::iter_slices`], store the result of [`Self::build_payload`], then log
 /// [`Self::into_swap`].
 ///
 /// A plan with an empty payload stores nothing. Its swap must still be logged, because it advances the planner's cursor.
@@ -66,11 +67,10 @@ pub struct HolderChange {
 pub struct RewritePlan {
     /// The container.
     pub container: ContainerId,
-    /// The payload ranges to concatenate. Ranges of one stripe are in no particular order, and may repeat.
-    pub slices: Vec<StripeSlice>,
-    /// Each stripe that `slices` names, once, in ascending id order.
+    pub(crate) source_boxes: Vec<SourceBox>,
+    /// Each stripe that a slice names, once, in ascending id order.
     pub sources: Vec<StripeLocation>,
-    /// The bytes from inline stripes, each with the count of slices that precede it.
+    /// The bytes from inline stripes, each with the count of source boxes that precede it.
     pub(crate) inline_runs: Vec<(usize, Bytes)>,
     pub(crate) targets: Vec<SwapTarget>,
     pub(crate) progress: Option<MergeProgress>,
@@ -78,13 +78,47 @@ pub struct RewritePlan {
     pub(crate) data_count_min: u8,
 }
 
+/// A box within a stored extent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct SourceBox {
+    pub stripe: StripeId,
+    pub extent_offset: u32,
+    pub extent_bounds: Bounds,
+    pub bounds: Bounds,
+}
+
+impl SourceBox {
+    pub fn list_slices(&self) -> Vec<StripeSlice> {
+        let mut slices = Vec::new();
+        self.bounds.to_box().visit_runs(&self.extent_bounds.to_box(), |run| {
+            slices.push(StripeSlice {
+                stripe: self.stripe,
+                range: Span { start: self.extent_offset + run.start, ..run },
+            });
+        });
+        slices
+    }
+}
+
 impl RewritePlan {
+    /// Returns the payload ranges to concatenate. Ranges of one stripe are in no particular order, and may repeat. There
+    /// can be one per byte, so they are generated on demand.
+    pub fn iter_slices(&self) -> Box<dyn Iterator<Item = StripeSlice> + Send + '_> {
+        Box::new(self.source_boxes.iter().flat_map(SourceBox::list_slices).coalesce(|mut first, second| {
+            if first.stripe != second.stripe || first.range.get_end() != second.range.start {
+                return Err((first, second));
+            }
+            first.range.length += second.range.length;
+            Ok(first)
+        }))
+    }
+
     /// Returns the length of the new payload.
     pub fn get_payload_bytes(&self) -> u32 {
         self.targets.iter().map(|target| target.bounds.get_byte_count() as u32).sum()
     }
 
-    /// Returns the new payload, given the concatenation of `slices`.
+    /// Returns the new payload, given the concatenation of the slices.
     pub fn build_payload(&self, slice_bytes: Vec<u8>) -> Vec<u8> {
         let mut payload = self.insert_inline_runs(slice_bytes);
         assert_eq!(payload.len(), self.get_payload_bytes() as usize, "slice_bytes has the length of the slices");
@@ -102,12 +136,12 @@ impl RewritePlan {
             return slice_bytes;
         }
         let (mut payload, mut offset, mut copied_count) = (Vec::with_capacity(self.get_payload_bytes() as usize), 0, 0);
-        for (slice_count, run) in &self.inline_runs {
-            let slices = &self.slices[copied_count..*slice_count];
-            let byte_count: usize = slices.iter().map(|slice| slice.range.length as usize).sum();
+        for (box_count, run) in &self.inline_runs {
+            let boxes = &self.source_boxes[copied_count..*box_count];
+            let byte_count: usize = boxes.iter().map(|source| source.bounds.get_byte_count() as usize).sum();
             payload.extend_from_slice(&slice_bytes[offset..][..byte_count]);
             payload.extend_from_slice(run);
-            (offset, copied_count) = (offset + byte_count, *slice_count);
+            (offset, copied_count) = (offset + byte_count, *box_count);
         }
         payload.extend_from_slice(&slice_bytes[offset..]);
         payload

@@ -7,20 +7,23 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use epochstore_protocol::{ContainerId, Epoch, FRAGMENT_BYTES_MAX, Result, Span, StripeId, StripeShape, StripeSlice};
+use epochstore_protocol::{ContainerId, Epoch, FRAGMENT_BYTES_MAX, Result, StripeId, StripeShape};
 
 use crate::bounds::Bounds;
 use crate::container::Container;
 use crate::coverage::{compute_cover, sum_bytes};
 use crate::piece::ExtentPiece;
 use crate::records::RewritePlan;
-use crate::records::{MergeProgress, SwapPart, SwapTarget};
+use crate::records::{MergeProgress, SourceBox, SwapPart, SwapTarget};
 use crate::stripe::ExtentRef;
 use crate::update::verify_extent;
 use crate::waste::{clamp_data_count, has_large_fragments};
 
 /// Upper bound of the parts in one plan, which bounds the size of its log entry and the time to apply it.
 pub const PART_COUNT_MAX: usize = 2048;
+/// Upper bound of the bytes of a source box that may be strided, and so of the slices that are listed at once.
+const STRIDED_BOX_BYTES_MAX: u64 = 32 << 10;
+
 pub fn get_payload_bytes_max(data_count: u8) -> u64 {
     u64::from(clamp_data_count(data_count)) * u64::from(FRAGMENT_BYTES_MAX)
 }
@@ -163,7 +166,7 @@ impl Container {
         let sources = self.stripes.get_locations(slots);
         let mut plan = RewritePlan {
             container,
-            slices: Vec::new(),
+            source_boxes: Vec::new(),
             sources,
             inline_runs: Vec::new(),
             targets: Vec::new(),
@@ -200,24 +203,26 @@ impl Container {
 
     /// Appends the payload ranges of `part` to `plan`, and returns its description for the swap.
     fn append_slices(&self, part: &ExtentPiece, plan: &mut RewritePlan) -> SwapPart {
-        let RewritePlan { slices, inline_runs, .. } = plan;
-        let inline = self.stripes.inline.find_stripe(part.extent.slot);
         let (stripe, stored) = (self.stripes.get_stripe(part.extent.slot).id, self.stripes.get_extent(part.extent));
-        part.footprint.bounds.to_box().visit_runs(&stored.bounds.to_box(), |run| {
-            let range = Span { start: stored.offset + run.start, ..run };
-            if let Some(inline) = inline {
-                return inline_runs
-                    .push((slices.len(), inline.payload.slice(range.start as usize..range.get_end() as usize)));
-            }
-            let follows_inline_run = inline_runs.last().is_some_and(|(slice_count, _)| *slice_count == slices.len());
-            match slices.last_mut() {
-                Some(last) if !follows_inline_run && last.stripe == stripe && last.range.get_end() == range.start => {
-                    last.range.length += range.length
-                }
-                _ => slices.push(StripeSlice { stripe, range }),
-            }
-        });
+        let (bounds, extent_bounds) = (part.footprint.bounds.clone(), stored.bounds.clone());
+        let source = SourceBox { stripe, extent_offset: stored.offset, extent_bounds, bounds };
+        if let Some(inline) = self.stripes.inline.find_stripe(part.extent.slot) {
+            let ranges = source.list_slices().into_iter().map(|slice| slice.range);
+            let bytes = ranges.flat_map(|range| &inline.payload[range.start as usize..range.get_end() as usize]);
+            plan.inline_runs.push((plan.source_boxes.len(), bytes.copied().collect()));
+        } else {
+            append_source_box(source, &mut plan.source_boxes);
+        }
         SwapPart { stripe, extent_index: part.extent.index, bounds: part.footprint.bounds.clone() }
+    }
+}
+
+fn append_source_box(source: SourceBox, boxes: &mut Vec<SourceBox>) {
+    if source.bounds.get_byte_count() <= STRIDED_BOX_BYTES_MAX || source.bounds[1..] == source.extent_bounds[1..] {
+        return boxes.push(source);
+    }
+    for bounds in source.bounds.split_in_half() {
+        append_source_box(SourceBox { bounds, ..source.clone() }, boxes);
     }
 }
 

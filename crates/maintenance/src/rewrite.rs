@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_group::{MaintenanceCommand, StripeSwap};
 use epochstore_index::RewritePlan;
-use epochstore_protocol::{Error, GroupId, Redundancy, Result, Span, StripeId, StripeScope};
+use epochstore_protocol::{Error, GroupId, Redundancy, Result, Span, StripeId, StripeScope, StripeSlice};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +20,8 @@ use crate::throttle::WorkClass;
 /// Upper bound of the source stripes that one rewrite reads concurrently. A plan over small writes has thousands, and
 /// each read takes a round trip through servers that those writes keep busy.
 const CONCURRENT_SOURCE_COUNT_MAX: usize = 512;
+/// Upper bound of the slices that one rewrite reads at a time. Each takes about 180 bytes of memory, whatever its length.
+const BATCH_SLICE_COUNT_MAX: usize = 1 << 15;
 /// A burst postpones aggregation only while the index memory is below its limit divided by this.
 const BURST_MEMORY_DIVISOR: u64 = 4;
 
@@ -124,26 +126,45 @@ async fn execute_plan(
     context.log_command(scope.group, MaintenanceCommand::Swap { container: scope.container, swaps }).await
 }
 
-/// Returns the payload of the plan's new stripe, with one read per source stripe.
+/// Returns the payload of the plan's new stripe.
 async fn read_payload(context: &Context, scope: StripeScope, plan: &RewritePlan) -> Result<Vec<Bytes>> {
+    let (mut slices, mut payload) = (plan.iter_slices(), Vec::with_capacity(plan.get_payload_bytes() as usize));
+    loop {
+        let batch = Vec::from_iter(slices.by_ref().take(BATCH_SLICE_COUNT_MAX));
+        if batch.is_empty() {
+            return Ok(vec![plan.build_payload(payload).into()]);
+        }
+        read_slices(context, scope, plan, &batch, &mut payload).await?;
+    }
+}
+
+/// Appends the bytes of `batch` to `payload`, with one read per source stripe.
+async fn read_slices(
+    context: &Context,
+    scope: StripeScope,
+    plan: &RewritePlan,
+    batch: &[StripeSlice],
+    payload: &mut Vec<u8>,
+) -> Result<()> {
     // Per source, the payload offset and the range of each of its slices.
     let mut slices = vec![(Vec::new(), Vec::<Span>::new()); plan.sources.len()];
-    let mut payload_bytes = 0;
-    for slice in &plan.slices {
+    let mut payload_bytes = payload.len();
+    for slice in batch {
         let source = plan.sources.binary_search_by_key(&slice.stripe, |source| source.id);
         let (offsets, ranges) = &mut slices[source.expect("a plan lists the source of each slice")];
         offsets.push(payload_bytes);
         ranges.push(slice.range);
         payload_bytes += slice.range.length as usize;
     }
-    let mut reads = stream::iter(0..slices.len())
+    let sources = Vec::from_iter((0..slices.len()).filter(|&source| !slices[source].1.is_empty()));
+    let mut reads = stream::iter(sources)
         .map(|source| {
             let (offsets, ranges) = &slices[source];
             context.session.read_stripe(scope, &plan.sources[source], ranges).map_ok(move |pieces| (offsets, pieces))
         })
         .buffer_unordered(CONCURRENT_SOURCE_COUNT_MAX);
     // The pieces are copied at once: a piece of one byte would otherwise keep a whole fetched block in memory.
-    let mut payload = vec![0; payload_bytes];
+    payload.resize(payload_bytes, 0);
     while let Some((offsets, ranges)) = reads.try_next().await? {
         for (mut offset, pieces) in offsets.iter().copied().zip(ranges) {
             for piece in pieces {
@@ -152,5 +173,5 @@ async fn read_payload(context: &Context, scope: StripeScope, plan: &RewritePlan)
             }
         }
     }
-    Ok(vec![plan.build_payload(payload).into()])
+    Ok(())
 }

@@ -152,7 +152,7 @@ impl Simulation {
             None => index.plan_rewrite(CONTAINER),
         });
         let Some(plan): Option<RewritePlan> = plan.unwrap() else { return false };
-        let payload = plan.build_payload(self.read_slices(&plan.slices, &plan.sources));
+        let payload = plan.build_payload(self.read_slices(&Vec::from_iter(plan.iter_slices()), &plan.sources));
         self.rewritten_bytes += payload.len();
         let stripe = (!payload.is_empty()).then(|| self.make_wide_stripe(payload.len()));
         self.swaps.push((decode(&encode(&plan.into_swap(stripe.as_ref()).unwrap())).unwrap(), payload));

@@ -48,7 +48,7 @@ fn rewrite_narrower(driver: &mut Driver) -> Vec<Vec<u32>> {
     let (stripe, mut payloads) = (make_stripe(1, 1).id, Vec::new());
     while let Some(plan) = driver.index.plan_stripe_rewrite(CONTAINER, stripe, 3).unwrap() {
         assert!(plan.get_payload_bytes() <= 3 * FRAGMENT_BYTES_MAX);
-        payloads.push(plan.slices.iter().flat_map(|slice| slice.range.start..slice.range.get_end()).collect());
+        payloads.push(plan.iter_slices().flat_map(|slice| slice.range.start..slice.range.get_end()).collect());
         let swap = driver.make_swap(plan);
         driver.index.apply_swap(&swap);
     }
@@ -100,4 +100,18 @@ fn a_damaged_descriptor_is_not_given_a_new_checksum() {
     checkpoint[offset] ^= 1;
     let damaged = epochstore_index::GroupIndex::decode(bytes::Bytes::from(checkpoint).into()).unwrap();
     assert!(matches!(damaged.plan_stripe_rewrite(CONTAINER, extent.stripe, 16), Err(Error::Corrupt(_))));
+}
+
+#[test]
+fn a_rewrite_lists_the_bytes_of_a_long_column_in_order() {
+    let mut driver = Driver::default();
+    driver.write(&[make_region(0, &[(0, 100_001), (0, 2)])]);
+    let epoch = driver.write(&[make_region(0, &[(0, 100_001), (0, 1)])]);
+    driver.set_retention(epoch, &[]);
+    while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 3) {
+        driver.index.apply_retention(&step);
+    }
+    let plan = driver.index.plan_stripe_rewrite(CONTAINER, make_stripe(1, 1).id, 3).unwrap().unwrap();
+    let expected = (0..100_001).map(|row| Span { start: 2 * row + 1, length: 1 });
+    assert!(plan.iter_slices().map(|slice| slice.range).eq(expected));
 }
