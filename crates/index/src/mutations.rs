@@ -1,5 +1,7 @@
 //! Applies a commit to its container: the dispatch of mutations, punches of whole scopes, and rollbacks.
 
+use std::collections::BTreeMap;
+
 use epochstore_protocol::{Epoch, Mutation, ObjectId, StripeLocation};
 
 use crate::chunk::{Chunk, ChunkKey};
@@ -46,7 +48,7 @@ impl Container {
         for (tick_count, mutations) in (0..).zip(&update.writes) {
             let epoch = first_epoch.add_ticks(tick_count).min(LAST_EPOCH);
             self.last_epoch = self.last_epoch.max(epoch);
-            for mutation in mutations {
+            for mutation in iter_effective_mutations(mutations) {
                 match mutation {
                     Mutation::PunchValue(key)
                         if !needs_all_tombstones && self.values.find_visible(key, epoch).is_none() => {}
@@ -160,5 +162,30 @@ impl Container {
             }
             !is_restored
         });
+    }
+}
+
+/// Returns the mutations of one write, with only the first and the last of equal punches, because each scans its scope.
+/// All have one epoch, so the last hides whatever the others would.
+fn iter_effective_mutations(mutations: &[Mutation]) -> impl Iterator<Item = &Mutation> {
+    let mut index_bounds = BTreeMap::new();
+    for (index, mutation) in mutations.iter().enumerate() {
+        if let Some(punch) = identify_punch(mutation) {
+            index_bounds.entry(punch).or_insert([index; 2])[1] = index;
+        }
+    }
+    mutations.iter().enumerate().filter_map(move |(index, mutation)| {
+        identify_punch(mutation).is_none_or(|punch| index_bounds[&punch].contains(&index)).then_some(mutation)
+    })
+}
+
+/// Returns the scope that `mutation` punches, and whether it also destroys the object.
+fn identify_punch(mutation: &Mutation) -> Option<(PunchScope, bool)> {
+    match mutation {
+        Mutation::PunchDkey { object, dkey } => Some((PunchScope::Dkey(*object, dkey.clone()), false)),
+        Mutation::PunchChunks { object, first_chunk } => Some((PunchScope::Chunks(*object, *first_chunk), false)),
+        Mutation::PunchObject(object) => Some((PunchScope::Object(*object), false)),
+        Mutation::DestroyObject(object) => Some((PunchScope::Object(*object), true)),
+        _ => None,
     }
 }

@@ -266,3 +266,16 @@ fn an_inline_stripe_must_be_small_intact_and_introduced_before_its_extents() {
     driver.commit(&update);
     assert!(matches!(driver.index.check_update(&update, None), Err(Error::InvalidArgument(_))));
 }
+
+#[test]
+fn repeated_punches_of_one_write_keep_only_the_puts_after_the_last() {
+    let make_numbered_key = |number: u32| ValueKey { akey: number.to_string().into(), ..make_key("a") };
+    for punch in [Mutation::PunchDkey { object: OBJECT, dkey: "a".into() }, Mutation::PunchObject(OBJECT)] {
+        // One scan per punch would take 20 billion steps.
+        let mutations = (0..200_000).flat_map(|number| [punch.clone(), make_put(make_numbered_key(number), 1)]);
+        let mut driver = Driver::default();
+        driver.commit(&make_metadata_update(mutations.collect()));
+        let visible = (0..200_000).filter(|&number| driver.index.has_value(CONTAINER, &make_numbered_key(number)));
+        assert_eq!(Vec::from_iter(visible), [199_999]);
+    }
+}
