@@ -23,8 +23,10 @@ pub enum UpdatePriority {
     Ordinary,
     /// Destroys an array.
     Destruction,
-    /// Rolls back arrays or the container.
+    /// Rolls back arrays, and may destroy those that have replaced them.
     Rollback,
+    /// Rolls back the container.
+    ContainerRollback,
 }
 
 impl Intent {
@@ -39,6 +41,7 @@ impl IndexUpdate {
     /// Returns the highest priority of its mutations.
     pub fn get_priority(&self) -> UpdatePriority {
         let priorities = self.iter_mutations().map(|mutation| match mutation {
+            Mutation::Rollback { object: None, .. } => UpdatePriority::ContainerRollback,
             Mutation::Rollback { .. } => UpdatePriority::Rollback,
             Mutation::DestroyObject(_) => UpdatePriority::Destruction,
             _ => UpdatePriority::Ordinary,

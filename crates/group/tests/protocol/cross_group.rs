@@ -280,3 +280,16 @@ fn a_write_aborts_a_destruction_whose_client_has_stopped() {
     let mut commit = cluster.build_commit(&[SECOND], 1);
     retry_commit(&mut cluster, &mut commit).unwrap();
 }
+
+#[test]
+fn a_container_rollback_passes_a_concurrent_array_rollback_in_one_attempt() {
+    let mut cluster = Cluster::start(1);
+    let epoch = cluster.write(&[FIRST, SECOND], 1).0;
+    let rollback = cluster.build_metadata_commit(&[FIRST, SECOND], &Mutation::Rollback { object: None, epoch });
+    let mut array_rollback = cluster.build_metadata_commit(&[SECOND, FIRST], &Mutation::DestroyObject(ARRAY));
+    for part in &mut array_rollback.parts {
+        part.writes[0].push(Mutation::Rollback { object: Some(KEY.object), epoch });
+    }
+    let [token, _] = [&rollback, &array_rollback].map(|commit| cluster.submit_commit(commit));
+    cluster.wait_for_reply(token).unwrap();
+}
