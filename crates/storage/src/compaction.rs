@@ -71,18 +71,19 @@ impl Compactor {
     }
 
     /// Plans if it is time, and starts reads. Returns when to call this again, unless a read or a batch comes first.
-    pub fn run_step(&mut self, now: Instant) -> Option<Instant> {
+    /// `allocated_bytes` is the room in the head and the spare file.
+    pub fn run_step(&mut self, now: Instant, allocated_bytes: u64) -> Option<Instant> {
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.shared.inventory.lock().segments.resume_postponed();
         }
         let mut deadline = None;
         if self.planned.is_empty() && self.buffered_bytes == 0 {
-            deadline = self.plan_pass(now);
+            deadline = self.plan_pass(now, allocated_bytes);
         }
         // A deadline means that some segments may be sparse, and that nothing is planned.
         if let Some(deadline) = &mut deadline {
             if self.next_early_pass_at <= now {
-                self.plan_early_pass();
+                self.plan_early_pass(allocated_bytes);
             }
             *deadline = self.next_early_pass_at.min(*deadline);
         }
@@ -90,19 +91,19 @@ impl Compactor {
         deadline.into_iter().chain(self.retry_at).min()
     }
 
-    fn plan_early_pass(&mut self) {
+    fn plan_early_pass(&mut self, allocated_bytes: u64) {
         let started_at = Instant::now();
         let inventory = self.shared.inventory.lock();
         let slots = select_slots(inventory.segments.used.values().filter(|segment| segment.is_nearly_empty()));
         drop(inventory);
         if !slots.is_empty() {
-            self.plan_records(&slots);
+            self.plan_records(slots, allocated_bytes);
         }
         let interval = self.shared.tuning.compaction_delay / EARLY_PASS_DELAY_DIVISOR;
         self.next_early_pass_at = started_at + interval.max(started_at.elapsed() * EARLY_PASS_PAUSE_FACTOR);
     }
 
-    fn plan_pass(&mut self, now: Instant) -> Option<Instant> {
+    fn plan_pass(&mut self, now: Instant, allocated_bytes: u64) -> Option<Instant> {
         let pressure = self.shared.get_space().get_pressure();
         let mut inventory = self.shared.inventory.lock();
         let segments = &mut inventory.segments;
@@ -134,13 +135,30 @@ impl Compactor {
         victims.truncate(segments.used.len().div_ceil(PLANNED_SEGMENT_DIVISOR));
         let slots = select_slots(victims.into_iter());
         drop(inventory);
-        self.plan_records(&slots);
+        self.plan_records(slots, allocated_bytes);
         self.planned.is_empty().then_some(now)
+    }
+
+    /// Removes from `slots` the segments whose live records do not fit into a full file system. A partial copy would
+    /// free nothing, and take the room of replica records.
+    fn postpone_oversized_segments(&mut self, slots: &mut HashSet<u32>, allocated_bytes: u64) {
+        let live_bytes_max = self.shared.get_space().get_relocatable_bytes(allocated_bytes);
+        let segments = &mut self.shared.inventory.lock().segments;
+        for slot in Vec::from_iter(
+            slots.extract_if(|slot| segments.used.get(slot).is_some_and(|segment| segment.live_bytes > live_bytes_max)),
+        ) {
+            segments.postpone_segment(slot);
+            self.retry_at.get_or_insert(Instant::now() + self.shared.tuning.compaction_delay);
+        }
     }
 
     /// Finds the live records of `slots` in memory, which works even if their summaries are damaged. The lock is
     /// released after each scope and lineage.
-    fn plan_records(&mut self, slots: &HashSet<u32>) {
+    fn plan_records(&mut self, mut slots: HashSet<u32>, allocated_bytes: u64) {
+        self.postpone_oversized_segments(&mut slots, allocated_bytes);
+        if slots.is_empty() {
+            return;
+        }
         let inventory = &self.shared.inventory;
         let is_selected = |slot| slots.contains(&slot);
         let scopes = inventory.lock().fragments.list_scopes();

@@ -105,6 +105,11 @@ impl Log {
         })
     }
 
+    /// Returns the room in the head and the spare file.
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.get_remaining_bytes() as u64 + if self.has_spare { SEGMENT_BYTES_MIN.into() } else { 0 }
+    }
+
     /// Returns whether the head has no batch yet.
     pub fn is_head_empty(&self) -> bool {
         self.head.as_ref().is_some_and(|head| head.unwritten_header.is_some())

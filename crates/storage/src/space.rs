@@ -132,12 +132,19 @@ impl Space {
     }
 
     /// Returns the part of the reserve that is kept as free segments, besides the spare file. A restart stores a new image
-    /// of every replica before it removes the old one. Without a capacity there may be an invisible quota, at which
+    /// of every replica before it removes the old one. In a full file system, or at an invisible quota,
     /// compaction must still be able to empty a segment.
     pub fn get_allocated_reserve(&self) -> u64 {
-        let compaction_bytes =
-            self.capacity_bytes.map_or((self.used_bytes / 4).min(FILE_SYSTEM_RESERVE_BYTES_MIN), |_| 0);
+        let compaction_bytes = (self.used_bytes / 4).min(FILE_SYSTEM_RESERVE_BYTES_MIN);
         (2 * self.replica_bytes).max(compaction_bytes).saturating_sub(SEGMENT_BYTES_MIN.into())
+    }
+
+    /// Returns the most live bytes that compaction may copy out of one segment. It leaves half of the spare file to
+    /// replica records. `allocated_bytes` is the room in the head and the spare file.
+    pub fn get_relocatable_bytes(&self, allocated_bytes: u64) -> u64 {
+        let segment_bytes = u64::from(SEGMENT_BYTES_MIN);
+        let allocatable_bytes = self.file_system.available_bytes / segment_bytes * segment_bytes;
+        (allocated_bytes + self.free_bytes + allocatable_bytes).saturating_sub(segment_bytes / 2)
     }
 
     /// Returns by how much the free segments may grow. The other files must fit in the capacity too.

@@ -162,8 +162,12 @@ impl Writer {
             self.log.erase_free_segment(now)?
         };
         let allocation_deadline = self.log.extend_reserve(now)?;
-        let deadlines =
-            [idle_deadline, allocation_deadline, self.log.delete_free_segment(now)?, self.compactor.run_step(now)];
+        let deadlines = [
+            idle_deadline,
+            allocation_deadline,
+            self.log.delete_free_segment(now)?,
+            self.compactor.run_step(now, self.log.get_allocated_bytes()),
+        ];
         Ok(deadlines.into_iter().flatten().min())
     }
 
