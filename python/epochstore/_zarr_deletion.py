@@ -28,11 +28,13 @@ _DOCUMENT_NAMES = (*_ARRAY_DOCUMENT_NAMES, ".zgroup", ".zattrs", ".zmetadata")
 
 
 async def delete_directory(store: ConditionalStore, path: str) -> None:
-    """Delete `path`, without a marker if the pool has no space for one."""
+    """Delete `path`. If the pool has no space for the marker, all keys must fit one commit."""
     try:
         async with open_transaction(store) as transaction:
             await begin_deletion(transaction, path)
     except NoSpaceError:
+        if not transaction.updates.keys() >= {*await _list_keys(store, path)}:
+            raise
         transaction.updates.pop(format_deletion_marker_key(path), None)
         await asyncio.to_thread(transaction.commit_updates)
         with _report_remaining_keys(path):

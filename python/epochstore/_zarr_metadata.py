@@ -31,7 +31,13 @@ from zarr.storage._common import ensure_no_existing_node, make_store_path
 from epochstore._zarr_calls import set_context
 from epochstore._zarr_deletion import finish_deletions, require_finished_deletions
 from epochstore._zarr_hooks import Method, wrap_method
-from epochstore._zarr_shapes import ShapeMarker, clear_outer_elements, copy_with_shape, read_outer_shape
+from epochstore._zarr_shapes import (
+    ShapeMarker,
+    clear_outer_elements,
+    copy_with_shape,
+    delete_outer_chunks,
+    read_outer_shape,
+)
 from epochstore._zarr_transactions import (
     StaleHandleError,
     Transaction,
@@ -56,6 +62,8 @@ Node: TypeAlias = "AsyncArray[Any] | AsyncGroup"
 
 # After this many conflicts an append stores its marker first, so that shorter updates cannot starve it.
 _OPTIMISTIC_ATTEMPT_COUNT = 2
+# A full pool admits the new shape in a commit that deletes this many chunks. See docs/limits.md.
+_BULK_REMOVAL_CHUNK_COUNT = 80
 _ATTRIBUTES_EPOCH_ATTRIBUTE = "_epochstore_attributes_epoch"
 _SHAPE_EPOCH_ATTRIBUTE = "_epochstore_shape_epoch"
 
@@ -163,7 +171,7 @@ async def resize_arrays(resizes: Sequence[Resize]) -> int:
     """Change the shapes of arrays of one store in one commit, and return its epoch."""
     shrinks = [resize for resize in resizes if any(np.less(resize.shape, resize.array.shape))]
 
-    async def apply_change(transaction: Transaction) -> None:
+    async def apply_change(transaction: Transaction, deleted_chunk_count: int = 0) -> None:
         arrays, outer_shapes = [], {}
         # The caller may have computed the new shape from the handle's, so a stale one would truncate an append.
         for array, shape, deletes_chunks in resizes:
@@ -175,13 +183,20 @@ async def resize_arrays(resizes: Sequence[Resize]) -> int:
                 arrays.append(await _prepare_resize(transaction, array, checks_shape=True))
         for stored, resize in zip(arrays, resizes, strict=True):
             await stored._save_metadata(stored.metadata.update_shape(resize.shape))
-        for array, _, deletes_chunks in shrinks:
+        for array, shape, deletes_chunks in shrinks:
             transaction.updates[format_generation_key(array.path)] = None
             if deletes_chunks:
                 outer_shape = tuple(map(max, array.shape, outer_shapes.get(array.path) or array.shape))
                 transaction.updates |= ShapeMarker(outer_shape, is_appending=False).build_update(array.path)
+                await delete_outer_chunks(array, shape, deleted_chunk_count)
 
-    _, epoch = await _update_node(resizes[0].array, apply_change)
+    try:
+        _, epoch = await _update_node(resizes[0].array, apply_change)
+    except NoSpaceError:
+        if not any(resize.deletes_chunks for resize in shrinks):
+            raise
+        apply_removal = functools.partial(apply_change, deleted_chunk_count=_BULK_REMOVAL_CHUNK_COUNT)
+        _, epoch = await _update_node(resizes[0].array, apply_removal)
     for resize in shrinks:
         # The resize has taken effect. After a failure here, the next change of the shape clears the elements.
         with contextlib.suppress(Error, FileNotFoundError):

@@ -70,14 +70,19 @@ async def clear_outer_elements(transaction: Transaction, array: AsyncArray[Any],
     transaction.marker = {}
     # Every change of the shape also changes the marker. A condition on the document would fail for attribute changes.
     conditions, transaction.conditions = transaction.conditions, {key: transaction.conditions[key]}
-    for coordinates in _iter_outer_chunks(outer, array.shape):
-        await (array.store_path / array.metadata.encode_chunk_key(coordinates)).delete()
+    await delete_outer_chunks(outer, array.shape)
     # The deletions have their own commit, because a quota may refuse the writes that follow.
     await asyncio.to_thread(transaction.commit_updates)
     await _clear_truncated_elements(outer, array.shape)
     transaction.marker = transaction.updates[key] = None
     await asyncio.to_thread(transaction.commit_updates)
     transaction.conditions = conditions | {key: None}
+
+
+async def delete_outer_chunks(array: AsyncArray[Any], shape: tuple[int, ...], count_max: int | None = None) -> None:
+    """Delete up to `count_max` of the chunks or shards of `array` that have no element within `shape`."""
+    for coordinates in itertools.islice(_iter_outer_chunks(array, shape), count_max):
+        await (array.store_path / array.metadata.encode_chunk_key(coordinates)).delete()
 
 
 def _iter_outer_chunks(array: AsyncArray[Any], shape: tuple[int, ...]) -> Iterator[tuple[int, ...]]:

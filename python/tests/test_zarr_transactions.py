@@ -140,6 +140,7 @@ def test_deletion_without_space_reports_consolidated_metadata(store: ZarrStore, 
     create_array(store, 12, layout)
     group = zarr.consolidate_metadata(store)
     with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="still lists"):
+        patch.setattr(_zarr_transactions, "_METADATA_BYTES_MAX", 1 << 20)
         patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
         del group["a"]
     assert asyncio.run(store.is_empty("a"))
@@ -156,14 +157,13 @@ def test_shrink_covers_an_unfinished_cleanup(store: ZarrStore, layout: dict[str,
     assert read_after_growth(store) == [1] * 3
 
 
-@pytest.mark.xfail(reason="a full pool has no space for the deletion's marker", raises=AssertionError, strict=True)
-def test_failed_deletion_without_space_leaves_no_elements(store: ZarrStore) -> None:
+def test_deletion_without_space_for_its_marker_changes_nothing(store: ZarrStore) -> None:
     create_array(store, 12, LAYOUTS[0])
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="may remain"):
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.NoSpaceError):
         patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
         with intercept_call(ZarrStore, "_commit_blobs", 2, raise_outage):
             asyncio.run(store.delete_dir("a"))
-    assert not np.any(zarr.create_array(store, name="a", shape=12, dtype="i4", chunks=(2,))[:])
+    assert read_after_growth(store) == [1] * 12
 
 
 def test_dask_append_repeats_a_conflicting_chunk_write(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:

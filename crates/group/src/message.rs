@@ -110,7 +110,7 @@ pub(crate) struct TransactionEnvelope {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TransactionMessage {
     /// Coordinator to participant. Answered by `Vote`.
-    Prepare { attempt: u64, header: CommitHeader, container: ContainerId, part: CommitPart },
+    Prepare(PrepareRequest),
     /// The participant's proposed epoch, or its refusal of that attempt.
     Vote { attempt: u64, id: CommitId, proposal: Result<Epoch> },
     /// Coordinator to participant. `None` is an abort. A commit is answered by `Resolved`.
@@ -121,6 +121,17 @@ pub(crate) enum TransactionMessage {
     Inquire { id: CommitId, demand: Demand, round: InquiryRound },
     /// The commit will be aborted or get an epoch above `closed`. It was undecided when the inquiry of `round` arrived.
     Undecided { id: CommitId, closed: Epoch, round: InquiryRound },
+}
+
+/// A participant's part of one attempt of a commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PrepareRequest {
+    pub attempt: u64,
+    pub header: CommitHeader,
+    pub container: ContainerId,
+    pub part: CommitPart,
+    /// Whether the whole commit mostly punches keys.
+    pub is_bulk_removal: bool,
 }
 
 /// Tells a participant which of its reads arrived before an inquiry was sent.
@@ -157,7 +168,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [3763286337, 4074416292, 2812203287];
+        let expected = [2790955494, 4033496920, 2812203287];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (5, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 

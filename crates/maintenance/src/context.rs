@@ -29,6 +29,7 @@ use crate::downtime::DowntimeTable;
 use crate::led_group::LedGroup;
 use crate::outstanding::OutstandingRequests;
 use crate::pressure::PressureMonitor;
+use crate::quota_refusals::QuotaRefusals;
 use crate::request_window::RequestWindow;
 use crate::scrub::ScrubState;
 use crate::status::Counters;
@@ -62,6 +63,7 @@ pub(crate) struct Context {
     pub deletes: DeleteQueue,
     pub sweeps: SweepSchedule,
     pub client_activity: ClientActivity,
+    pub quota_refusals: QuotaRefusals,
     /// Wakes the search for unfinished replacements.
     pub replica_written: Notify,
     pub pressure: PressureMonitor,
@@ -92,6 +94,7 @@ impl Context {
             deletes: DeleteQueue::default(),
             sweeps: SweepSchedule::default(),
             client_activity: ClientActivity::default(),
+            quota_refusals: QuotaRefusals::default(),
             replica_written: Notify::new(),
             pressure: PressureMonitor::default(),
             scrub: ScrubState::new(options.scrub_interval, options.rewrite_pool_files),

@@ -35,6 +35,7 @@ mod led_group;
 mod outstanding;
 mod plan;
 mod pressure;
+mod quota_refusals;
 mod rebuild;
 mod repair;
 mod replacements;
@@ -137,6 +138,7 @@ impl Maintenance {
         tokio::spawn(sweep::run_sweeps(context.clone()));
         tokio::spawn(sweep::sweep_after_refusals(context.clone()));
         tokio::spawn(dead_clients::run_observations(context.clone()));
+        tokio::spawn(quota_refusals::report_refusals(context.clone()));
         tokio::spawn(replacements::expire_replacements(context.clone()));
         tokio::spawn(pressure::monitor_pressure(context.clone()));
         tokio::spawn(downtime::follow_downtimes(context.clone()));
@@ -225,6 +227,11 @@ impl Maintenance {
     pub fn handle_refused_store(&self, copy: CopyId) {
         self.context.sweeps.record_refusal();
         self.context.client_activity.record_refusal(copy.fragment.stripe.client);
+    }
+
+    /// Notes that the quota of a container has refused a store.
+    pub fn handle_quota_refusal(&self, scope: StripeScope) {
+        self.context.quota_refusals.record_refusal(scope);
     }
 
     /// Notes that a leader has deleted the fragments of freed stripes.

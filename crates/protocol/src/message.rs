@@ -59,6 +59,9 @@ pub enum GroupRequest {
         /// The commit.
         id: CommitId,
     },
+    /// Reports that the container's quota has refused a write. Answered at once by [`GroupReply::Epoch`], with the
+    /// group's last applied epoch.
+    EndHistoryWindow(ContainerId),
 }
 
 /// The answer to a [`GroupRequest`].

@@ -33,6 +33,12 @@ impl Quota {
         )))
     }
 
+    /// Returns whether a refused write of `byte_count` bytes could fit if the history window ended, which the usage
+    /// alone may not bring about.
+    pub fn is_reclamation_useful(self, byte_count: u64) -> bool {
+        byte_count <= self.limit_bytes && self.get_retention_pressure() < RetentionPressure::Severe
+    }
+
     /// Returns how urgently the container's old versions should be dropped, by the same rule as for a disk.
     pub fn get_retention_pressure(self) -> RetentionPressure {
         match u128::from(self.get_remaining_bytes()) * 100 / u128::from(self.limit_bytes.max(1)) {

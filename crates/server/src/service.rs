@@ -109,8 +109,13 @@ impl Service for ServerService {
         if let Request::Fragment { scope, request: FragmentRequest::Store(copy, write_bytes), .. } = request {
             // The fragments of a commit that its quota refuses would take other containers' space until they expire.
             let catalog = self.catalogs.borrow();
-            if let Some(quota) = catalog.quotas.get(&scope.container) {
-                quota.check_write(&catalog, scope.container, *write_bytes)?;
+            if let Some(quota) = catalog.quotas.get(&scope.container)
+                && let Err(error) = quota.check_write(&catalog, scope.container, *write_bytes)
+            {
+                if quota.is_reclamation_useful(*write_bytes) {
+                    self.get_data_plane()?.maintenance.handle_quota_refusal(*scope);
+                }
+                return Err(error);
             }
             self.get_data_plane()?.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
         }

@@ -108,6 +108,7 @@ fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
         GroupRequest::Close(_) => ("closing an epoch", Right::Connect),
         GroupRequest::FindGarbage { .. } => ("finding garbage", Right::Serve),
         GroupRequest::CheckReclamation => ("checking for reclaimable space", Right::Serve),
+        GroupRequest::EndHistoryWindow(_) => ("ending a history window", Right::Serve),
         GroupRequest::Expire(_) => ("advancing the expiry fence", Right::Serve),
     }
 }

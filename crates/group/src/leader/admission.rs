@@ -3,11 +3,11 @@
 //! The decision precedes the log, and a backup stores whatever its leader sends, so replicas stay equal. A refusal is
 //! not recorded: a retry of the same commit succeeds once the resource is available.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_index::{GroupIndex, IndexUpdate};
 use epochstore_protocol::{
-    CommitId, ContainerId, Error, INDEX_REPLICA_COUNT, Mutation, Resource, Result, UsageLevel, ValueData,
+    CommitId, CommitPart, ContainerId, Error, INDEX_REPLICA_COUNT, Mutation, Resource, Result, UsageLevel, ValueData,
     sum_stored_bytes,
 };
 
@@ -19,7 +19,7 @@ const RECORD_BYTES_MAX: usize = 512;
 /// What a value counts towards [`RECORD_BYTES_MAX`] besides its key and its bytes.
 const VALUE_OVERHEAD_BYTES: usize = 64;
 /// The count of small commits of each [`Growth`] that a container can make beyond the level that refuses them.
-const ALLOWANCE_COMMIT_COUNT: u32 = 32;
+const ALLOWANCE_COMMIT_COUNT: usize = 32;
 /// The memory that an entry takes once it is applied, per byte of its encoding.
 const LOG_EXPANSION_FACTOR: usize = 4;
 /// A server's commits in flight may take one part in this many of its unused memory. Its backups, whose usage is
@@ -30,6 +30,10 @@ const EMPTY_PUNCH_COUNT_MAX: usize = 1024;
 /// A removal that needs more memory than this waits for other commits in flight, and with the reserve used, so does one
 /// whose container has more than this in punches that aggregation has yet to drop.
 const REMOVAL_BYTES_MAX: usize = 1 << 20;
+/// A bulk removal punches at least this many more keys than it puts.
+const BULK_PUNCH_COUNT_MIN: isize = 64;
+/// Upper bound of what a bulk removal may add to one group, counted as for [`RECORD_BYTES_MAX`].
+const DOCUMENT_BYTES_MAX: usize = 8 << 10;
 
 /// How a commit can grow the state, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,32 +46,42 @@ enum Growth {
     RecordUpdate,
     /// Adds small values.
     NewRecord,
+    /// Adds the small values that record a bulk removal in progress. Other writers cannot use up its allowance.
+    RemovalRecord,
+    /// Stores a larger value with a bulk removal, such as the new shape of a Zarr array.
+    RemovalDocument,
     Data,
 }
 
 /// The allowances that were used since a resource was exhausted. Bounded by the catalog's container count.
 #[derive(Default)]
-pub(super) struct Allowances(BTreeMap<(ContainerId, Growth), u32>);
+pub(super) struct Allowances(BTreeMap<(ContainerId, Growth), BTreeSet<CommitId>>);
 
 impl Allowances {
-    fn try_consume(&mut self, container: ContainerId, growth: Growth) -> bool {
-        let commit_count = self.0.entry((container, growth)).or_default();
-        *commit_count = commit_count.saturating_add(1);
-        *commit_count <= ALLOWANCE_COMMIT_COUNT
+    /// The retries of a commit that another group has refused count once.
+    fn try_consume(&mut self, id: CommitId, container: ContainerId, growth: Growth) -> bool {
+        let commits = self.0.entry((container, growth)).or_default();
+        commits.contains(&id) || commits.len() < ALLOWANCE_COMMIT_COUNT && commits.insert(id)
     }
 }
 
 impl Leader {
     /// Fails with `NoSpace` if a replica lacks a resource for `update`, or its container lacks quota.
-    pub(super) fn admit_update(&mut self, id: CommitId, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+    pub(super) fn admit_update(
+        &mut self,
+        id: CommitId,
+        update: &IndexUpdate,
+        is_bulk_removal: bool,
+        context: &mut Context,
+    ) -> Result<()> {
         let state = &self.replica.state;
         // The retry of a logged commit adds nothing, and must get its first result.
         if state.get_outcome(id, &context.options).is_some() || state.intents.contains_key(&id) {
             return Ok(());
         }
-        self.check_usage_levels(update, context)?;
-        self.check_memory_share(update, context)?;
-        self.check_memory_growth(update, context)?;
+        self.check_usage_levels(id, update, is_bulk_removal, context)?;
+        self.check_memory_share(id, update, is_bulk_removal, context)?;
+        self.check_memory_growth(update, is_bulk_removal, context)?;
         // Deletions and values without a stripe add no bytes, so no quota refuses them.
         let inline_bytes: usize = update.iter_inline_stripes().map(|stripe| stripe.payload.len()).sum();
         let byte_count = sum_stored_bytes(update.get_stripes().iter().map(|stripe| stripe.shape)) + inline_bytes as u64;
@@ -90,7 +104,13 @@ impl Leader {
     /// While a replica's index memory is scarce, lets a container with a quota have at most as much as it leaves to others.
     ///
     /// A server's replicas have different leaders, so each group admits an equal part of that.
-    fn check_memory_share(&mut self, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+    fn check_memory_share(
+        &mut self,
+        id: CommitId,
+        update: &IndexUpdate,
+        is_bulk_removal: bool,
+        context: &mut Context,
+    ) -> Result<()> {
         let (container, index, catalog) = (update.get_container(), &self.replica.state.index, &context.catalog);
         if !catalog.quotas.contains_key(&container) || catalog.containers.len() == 1 {
             return Ok(());
@@ -102,12 +122,14 @@ impl Leader {
         let backup_levels = self.log.iter_usage_levels().map(|(_, levels)| levels.get_level(Resource::IndexMemory));
         let level = backup_levels.fold(context.options.memory.get_level(), Ord::max);
         if level == UsageLevel::Available || used_bytes <= share_bytes {
-            self.share_allowances.0.remove(&(container, Growth::NewRecord));
+            for growth in [Growth::NewRecord, Growth::RemovalRecord, Growth::RemovalDocument] {
+                self.share_allowances.0.remove(&(container, growth));
+            }
             return Ok(());
         }
-        let growth = classify_update(update, index);
+        let growth = classify_update(update, is_bulk_removal, index);
         if growth < Growth::NewRecord
-            || growth == Growth::NewRecord && self.share_allowances.try_consume(container, growth)
+            || growth < Growth::Data && self.share_allowances.try_consume(id, container, growth)
         {
             return Ok(());
         }
@@ -119,7 +141,7 @@ impl Leader {
         )))
     }
 
-    fn check_memory_growth(&self, update: &IndexUpdate, context: &Context) -> Result<()> {
+    fn check_memory_growth(&self, update: &IndexUpdate, is_bulk_removal: bool, context: &Context) -> Result<()> {
         let (state, memory, own_server) =
             (&self.replica.state, &context.options.memory, context.options.instance.server);
         if update.iter_inline_stripes().next().is_some() && !memory.has_inline_capacity() {
@@ -136,8 +158,10 @@ impl Leader {
         if update_bytes + memory.get_pending_bytes() <= bytes_max {
             return Ok(());
         }
-        match classify_update(update, &state.index) {
-            Growth::Removal => return self.check_removal(update, context),
+        match classify_update(update, is_bulk_removal, &state.index) {
+            Growth::Removal | Growth::RemovalRecord | Growth::RemovalDocument => {
+                return self.check_removal(update, context);
+            }
             Growth::RecordUpdate | Growth::NewRecord => return Ok(()),
             Growth::Restructuring | Growth::Data => {}
         }
@@ -169,7 +193,13 @@ impl Leader {
         })
     }
 
-    fn check_usage_levels(&mut self, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+    fn check_usage_levels(
+        &mut self,
+        id: CommitId,
+        update: &IndexUpdate,
+        is_bulk_removal: bool,
+        context: &mut Context,
+    ) -> Result<()> {
         let (state, memory, own_server) =
             (&self.replica.state, &context.options.memory, context.options.instance.server);
         let mut own_levels = context.usage_levels;
@@ -180,11 +210,11 @@ impl Leader {
             self.allowances.0.clear();
             return Ok(());
         };
-        let is_admitted = match classify_update(update, &state.index) {
+        let is_admitted = match classify_update(update, is_bulk_removal, &state.index) {
             Growth::Removal => true,
             Growth::Restructuring | Growth::RecordUpdate if level < UsageLevel::ReserveExhausted => true,
-            growth @ (Growth::RecordUpdate | Growth::NewRecord) => {
-                self.allowances.try_consume(update.get_container(), growth)
+            growth @ (Growth::RecordUpdate | Growth::NewRecord | Growth::RemovalRecord | Growth::RemovalDocument) => {
+                self.allowances.try_consume(id, update.get_container(), growth)
             }
             Growth::Restructuring | Growth::Data => false,
         };
@@ -196,15 +226,57 @@ impl Leader {
     }
 }
 
-fn classify_update(update: &IndexUpdate, index: &GroupIndex) -> Growth {
-    if !update.get_stripes().is_empty() || index.count_empty_punches(update) > EMPTY_PUNCH_COUNT_MAX {
+/// Returns whether a commit mostly punches keys. Its few puts may be in a group that has none of those keys.
+pub(super) fn detect_bulk_removal<'a>(parts: impl Iterator<Item = &'a CommitPart>) -> bool {
+    let punch_counts = parts.flat_map(|part| &part.writes).flatten().map(|mutation| match mutation {
+        Mutation::PunchValue(_) | Mutation::PunchDkey { .. } => 1,
+        Mutation::PutValue { .. } => -1,
+        _ => 0,
+    });
+    punch_counts.sum::<isize>() >= BULK_PUNCH_COUNT_MIN
+}
+
+fn classify_update(update: &IndexUpdate, is_bulk_removal: bool, index: &GroupIndex) -> Growth {
+    if index.count_empty_punches(update) > EMPTY_PUNCH_COUNT_MAX {
+        return Growth::Data;
+    }
+    match classify_mutations(update, index) {
+        Growth::NewRecord if is_bulk_removal => Growth::RemovalRecord,
+        Growth::Data if is_bulk_removal && count_added_bytes(update) <= DOCUMENT_BYTES_MAX => Growth::RemovalDocument,
+        growth => growth,
+    }
+}
+
+fn count_added_bytes(update: &IndexUpdate) -> usize {
+    let stripe_bytes = update.get_stripes().len() * VALUE_OVERHEAD_BYTES;
+    update.iter_mutations().map(count_record_bytes).fold(stripe_bytes, usize::saturating_add)
+}
+
+/// Returns `usize::MAX` if the growth does not depend on the size of `mutation`.
+fn count_record_bytes(mutation: &Mutation) -> usize {
+    match mutation {
+        Mutation::PutValue { key, value } => {
+            let value_bytes = match &value.data {
+                ValueData::Inline(bytes) => bytes.len(),
+                ValueData::Striped(slices) => slices.len() * VALUE_OVERHEAD_BYTES,
+            };
+            VALUE_OVERHEAD_BYTES + key.dkey.len() + key.akey.len() + value_bytes
+        }
+        Mutation::AddInlineStripe(stripe) => VALUE_OVERHEAD_BYTES + stripe.payload.len(),
+        Mutation::WriteExtents { extents, .. } => extents.len() * VALUE_OVERHEAD_BYTES,
+        Mutation::PunchExtents { .. } | Mutation::Rollback { .. } | Mutation::LegacyRollback { .. } => usize::MAX,
+        _ => 0,
+    }
+}
+
+fn classify_mutations(update: &IndexUpdate, index: &GroupIndex) -> Growth {
+    if !update.get_stripes().is_empty() {
         return Growth::Data;
     }
     let mut record_bytes = 0;
     let classify_mutation = |mutation: &Mutation| match mutation {
-        Mutation::PutValue { key, value } => {
-            let ValueData::Inline(bytes) = &value.data else { return Growth::Data };
-            record_bytes += VALUE_OVERHEAD_BYTES + key.dkey.len() + key.akey.len() + bytes.len();
+        Mutation::PutValue { key, .. } => {
+            record_bytes += count_record_bytes(mutation);
             if record_bytes > RECORD_BYTES_MAX {
                 Growth::Data
             } else if index.has_value(update.get_container(), key) {

@@ -7,6 +7,7 @@ use epochstore_protocol::{
     Commit, CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Mutation, Result, ServerInstance,
 };
 
+use super::admission::detect_bulk_removal;
 use super::{Leader, Waiter};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
@@ -25,7 +26,8 @@ impl Leader {
         if parts.len() > 0 {
             return self.begin_coordination(token, header, container, part, parts.collect(), context);
         }
-        let part = self.build_logged_part(header, container, part, context)?;
+        let is_bulk_removal = detect_bulk_removal([&part].into_iter());
+        let part = self.build_logged_part(header, container, part, is_bulk_removal, context)?;
         let waiter = Waiter::Commit { token, id, participants: Vec::new() };
         self.append_entry(Entry::Commit { part, participants: Vec::new() }, waiter, context);
         Ok(())
@@ -59,6 +61,7 @@ impl Leader {
         mut header: CommitHeader,
         container: ContainerId,
         part: CommitPart,
+        is_bulk_removal: bool,
         context: &mut Context,
     ) -> Result<LoggedPart> {
         self.check_container(container, context)?;
@@ -73,7 +76,7 @@ impl Leader {
         let clock_lag = Duration::from_secs(context.options.has_fault(InjectedFault::SkipClose).into());
         let clock = Epoch::from_unix_time(context.get_pool_time().saturating_sub(clock_lag));
         header.minimum_epoch = header.minimum_epoch.max(clock);
-        self.admit_update(header.id, &update, context)?;
+        self.admit_update(header.id, &update, is_bulk_removal, context)?;
         self.replica.state.charge_commit(header.id, container, &context.options)?;
         self.invalidate_older_handles(&update, context);
         Ok(LoggedPart { header, update, are_receipts_valid })

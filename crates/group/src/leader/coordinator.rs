@@ -12,11 +12,12 @@ use epochstore_protocol::{
     sum_stored_bytes,
 };
 
+use super::admission::detect_bulk_removal;
 use super::commits::iter_receipts;
 use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
-use crate::message::{Demand, InquiryRound, TransactionMessage};
+use crate::message::{Demand, InquiryRound, PrepareRequest, TransactionMessage};
 use crate::state::are_receipts_valid;
 
 /// Upper bound of the commits that wait for votes.
@@ -54,6 +55,7 @@ struct Preparation {
     own_receipts: Vec<ServerInstance>,
     /// As the client sent it.
     header: CommitHeader,
+    is_bulk_removal: bool,
     participants: Vec<GroupId>,
     awaited_parts: BTreeMap<GroupId, CommitPart>,
     start_time: Duration,
@@ -103,8 +105,14 @@ impl Preparation {
         self.send_time = context.now.monotonic;
         let (attempt, header, container) = (self.attempt, self.header, self.own_part.update.get_container());
         for (participant, part) in &self.awaited_parts {
-            let prepare = TransactionMessage::Prepare { attempt, header, container, part: part.clone() };
-            send_transaction(group, *participant, prepare, context);
+            let request = PrepareRequest {
+                attempt,
+                header,
+                container,
+                part: part.clone(),
+                is_bulk_removal: self.is_bulk_removal,
+            };
+            send_transaction(group, *participant, TransactionMessage::Prepare(request), context);
         }
     }
 }
@@ -156,7 +164,8 @@ impl Leader {
         self.check_quota(container, sum_stored_bytes(stripes.map(|stripe| stripe.shape)), context)?;
         add_handle_check(&mut own_part, &awaited_parts);
         let own_receipts = iter_receipts(&own_part).copied().collect();
-        let own_part = self.build_logged_part(header, container, own_part, context)?;
+        let is_bulk_removal = detect_bulk_removal(awaited_parts.values().chain([&own_part]));
+        let own_part = self.build_logged_part(header, container, own_part, is_bulk_removal, context)?;
         self.coordinator.last_attempt += 1;
         let (attempt, now) = (self.coordinator.last_attempt, context.now.monotonic);
         let mut preparation = Preparation {
@@ -165,6 +174,7 @@ impl Leader {
             own_part,
             own_receipts,
             header,
+            is_bulk_removal,
             participants,
             awaited_parts,
             start_time: now,

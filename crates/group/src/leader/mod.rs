@@ -194,6 +194,11 @@ impl Leader {
                 context.send_reply(token, Ok(GroupReply::IsReclaiming(self.is_reclaiming(context))));
                 Ok(())
             }
+            GroupRequest::EndHistoryWindow(container) => {
+                self.end_history_window(container, context);
+                context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));
+                Ok(())
+            }
             GroupRequest::Expire(generation) => {
                 self.expire_early(generation, context);
                 context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));
@@ -219,9 +224,7 @@ impl Leader {
         }
         let source = envelope.source;
         match envelope.message {
-            TransactionMessage::Prepare { attempt, header, container, part } => {
-                self.handle_prepare(source, attempt, header, container, part, context);
-            }
+            TransactionMessage::Prepare(request) => self.handle_prepare(source, request, context),
             TransactionMessage::Vote { attempt, id, proposal } => {
                 self.handle_vote(source, attempt, id, proposal, context);
             }

@@ -11,14 +11,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochstore_index::UpdatePriority;
-use epochstore_protocol::{CommitId, CommitPart, ContainerId, Epoch, GroupId};
+use epochstore_protocol::{CommitId, Epoch, GroupId};
 
 use super::coordinator::describe_groups;
 use super::reads::Read;
 use super::{Leader, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
-use crate::entry::{CommitHeader, Entry};
-use crate::message::{Demand, InquiryRound, TransactionMessage};
+use crate::entry::Entry;
+use crate::message::{Demand, InquiryRound, PrepareRequest, TransactionMessage};
 
 /// How long an intent may block a conditional write or a rollback. A live commit normally ends well within this.
 const BLOCKING_INTENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -93,14 +93,11 @@ impl Leader {
     pub(super) fn handle_prepare(
         &mut self,
         coordinator: GroupId,
-        attempt: u64,
-        header: CommitHeader,
-        container: ContainerId,
-        part: CommitPart,
+        PrepareRequest { attempt, header, container, part, is_bulk_removal }: PrepareRequest,
         context: &mut Context,
     ) {
         let id = header.id;
-        let part = self.build_logged_part(header, container, part, context);
+        let part = self.build_logged_part(header, container, part, is_bulk_removal, context);
         let error = match part.and_then(|part| self.check_deferred_conflicts(id, &part.update).map(|()| part)) {
             Ok(part) => {
                 let waiter = Waiter::Vote { coordinator, attempt, id };

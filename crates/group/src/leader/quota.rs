@@ -40,12 +40,16 @@ pub(super) struct QuotaAccount {
 
 impl Leader {
     /// Fails with `NoSpace` if `byte_count` more bytes would exceed the quota of `container`.
-    pub(super) fn check_quota(&mut self, container: ContainerId, byte_count: u64, context: &Context) -> Result<()> {
+    pub(super) fn check_quota(&mut self, container: ContainerId, byte_count: u64, context: &mut Context) -> Result<()> {
         let Some(&quota) = context.catalog.quotas.get(&container).filter(|_| byte_count > 0) else { return Ok(()) };
         let (stored_bytes, account) = self.get_account(container, quota);
         let reported_bytes = account.reported_bytes.unwrap_or(stored_bytes);
         let used_bytes = quota.used_bytes.saturating_add(stored_bytes).saturating_sub(reported_bytes).max(stored_bytes);
-        Quota { used_bytes, ..quota }.check_write(&context.catalog, container, byte_count)
+        let result = Quota { used_bytes, ..quota }.check_write(&context.catalog, container, byte_count);
+        if result.is_err() && quota.is_reclamation_useful(byte_count) {
+            self.end_history_window(container, context);
+        }
+        result
     }
 
     /// Counts a commit of `byte_count` bytes against the group's share, or fails until the next report is answered.

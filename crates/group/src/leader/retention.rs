@@ -179,19 +179,39 @@ impl Leader {
         self.append_entry(entry, Waiter::RetentionStep(record.id), context);
     }
 
+    /// Has all groups drop the old versions of `container`, whose quota has refused a write.
+    pub(super) fn end_history_window(&mut self, container: ContainerId, context: &mut Context) {
+        let (last_epoch, time) = (self.replica.state.last_epoch, context.get_pool_time());
+        context.pool.request_horizon(
+            context.now.monotonic,
+            compute_horizon_interval(context),
+            container,
+            last_epoch,
+            true,
+        );
+        // Other groups may have deleted at higher epochs. The request after the client's retry then covers those.
+        if last_epoch.to_unix_time() + HORIZON_INTERVAL_MIN < time {
+            self.append_entry(Entry::Close(Epoch::from_unix_time(time)), Waiter::Nothing, context);
+        }
+    }
+
     fn request_horizon(&mut self, record: &ContainerRecord, context: &mut Context) {
         let state = &self.replica.state;
         if record.retention.horizon >= state.last_epoch {
             return;
         }
         let (now, is_urgent) = (context.now.monotonic, is_retention_urgent(record, context));
-        let mut interval = HORIZON_INTERVAL_MIN.max(HORIZON_INTERVAL_PER_SERVER * context.get_server_count() as u32);
+        let mut interval = compute_horizon_interval(context);
         if !is_urgent {
             interval = interval.max(record.options.history_window / HORIZON_REQUEST_COUNT_PER_WINDOW);
         }
         context.pool.request_horizon(now, interval, record.id, state.last_epoch, is_urgent);
         self.retention.schedule_periodic_check(now);
     }
+}
+
+fn compute_horizon_interval(context: &Context) -> Duration {
+    HORIZON_INTERVAL_MIN.max(HORIZON_INTERVAL_PER_SERVER * context.get_server_count() as u32)
 }
 
 /// Returns whether a shortage on this server or in the container's quota ends the history window of `record` early.

@@ -166,3 +166,25 @@ fn a_container_with_a_quota_leaves_index_memory_to_the_others() {
         commit_mutation(&mut cluster, &build_put(0, 2000)).unwrap();
     }
 }
+
+#[test]
+fn the_puts_of_bulk_removals_have_their_own_bounded_allowances() {
+    let mut cluster = Cluster::start(2);
+    let server = cluster.get_replicas(FIRST)[1];
+    cluster.write(&[FIRST], 1);
+    set_log_space(&mut cluster, server, UsageLevel::ReserveExhausted);
+    assert!((0..100).any(|number| commit_mutation(&mut cluster, &build_put(number, 8)).is_err()));
+    let punches = (0..100).map(|number| Mutation::PunchDkey { object: KEY.object, dkey: number.to_string().into() });
+    let removal = CommitPart { group: SECOND, stripes: Vec::new(), writes: vec![punches.collect()] };
+    let mut key_numbers = 100..;
+    for (put_count, value_bytes, expected_count) in [(5, 2000, 0), (1, 2000, 32), (1, 8, 32)] {
+        let admitted = (0..40).filter(|index| {
+            let puts = key_numbers.by_ref().take(put_count).map(|number| build_put(number, value_bytes)).collect();
+            let mut parts = vec![removal.clone(), CommitPart { group: FIRST, stripes: Vec::new(), writes: vec![puts] }];
+            parts.rotate_left(index % 2);
+            let commit = cluster.build_commit_from_parts(parts);
+            cluster.commit(&commit).is_ok()
+        });
+        assert_eq!(admitted.count(), expected_count, "put_count={put_count}, value_bytes={value_bytes}");
+    }
+}
