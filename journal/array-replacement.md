@@ -23,7 +23,7 @@ library. The price is that a suspended put can fail without any competing comman
 minute only when space is short. Rejected, unbuilt: a watchdog process beside the put, which dies with its host or batch job;
 and listing alone, which frees nothing.
 
-A put that is suspended for 5 s during another put of its name still fails (`k33_suspended_put_is_reclaimed`). The next put must
+A put that is suspended for 5 s during [another host's](bug-suspended-put.md) put of its name still fails. The next put must
 reclaim a killed one, and a suspended host is indistinguishable from a dead one. Reporting the reclaimed put as overwritten instead
 would print an epoch at which its contents never existed.
 

@@ -5,11 +5,14 @@
 //! step is conditional on that entry: a wrong guess fails the replacement, and never publishes a part of it. No entry
 //! survives a rollback of the container. See `journal/array-replacement.md`.
 
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, ObjectId, Query, draw_random_id};
+use epochstore_protocol::{Epoch, ObjectId, Query, draw_random_id, is_system_simulated};
 use epochstore_session::WriteOperation;
 use futures::future::try_join_all;
 use tokio::task::JoinHandle;
@@ -33,6 +36,8 @@ pub struct ArrayReplacement {
     renewal: JoinHandle<()>,
     /// Whether a commit was sent and has no verdict.
     may_be_committed: AtomicBool,
+    /// See [`build_liveness_address`].
+    _liveness_socket: Option<UnixDatagram>,
 }
 
 /// A replacement that has neither committed nor aborted, as another process sees it.
@@ -62,6 +67,12 @@ impl UnfinishedReplacement {
     }
 
     async fn delete_if_abandoned(&self) -> Result<()> {
+        if build_liveness_address(&self.staging)
+            .and_then(|address| UnixDatagram::unbound()?.connect_addr(&address))
+            .is_ok()
+        {
+            return Ok(());
+        }
         for _ in 0..MISSED_RENEWAL_COUNT_MAX {
             sleep(RENEWAL_INTERVAL).await;
             if find_own_entry(&self.staging).await?.is_none_or(|entry| entry.epoch != self.get_renewal_epoch()) {
@@ -87,6 +98,9 @@ impl Container {
         let record = Arc::new(ArrayRecord { object, definition });
         let epoch = self.commit_operations(vec![record.build_put_operation(&staging_name)]).await?;
         let staging = Array::new(self, &staging_name, Versioned { epoch, value: record }, epoch);
+        // Without the socket, only the renewals show that this process is alive.
+        let _liveness_socket =
+            build_liveness_address(&staging).and_then(|address| UnixDatagram::bind_addr(&address)).ok();
         let renewed = staging.clone();
         let renewal = self.get_session().get_runtime().spawn(async move {
             loop {
@@ -95,7 +109,7 @@ impl Container {
                 let _ = renew_entry(&renewed).await;
             }
         });
-        Ok(ArrayReplacement { staging, renewal, may_be_committed: AtomicBool::new(false) })
+        Ok(ArrayReplacement { staging, renewal, may_be_committed: AtomicBool::new(false), _liveness_socket })
     }
 
     /// Returns the operations that follow a rollback to `epoch`, and delete the staging arrays that it restores. They
@@ -237,6 +251,15 @@ impl Array {
 /// Returns the name that a staging array replaces. Any other name is returned unchanged.
 pub(crate) fn get_target_name(name: &str) -> &str {
     name.strip_prefix(STAGING_PREFIX).and_then(|suffix| suffix.split_once('/')).map_or(name, |(_, target)| target)
+}
+
+/// Returns the abstract socket address that the writer of `staging` binds. The kernel releases it when the writer dies, so
+/// processes in the same network namespace can tell a suspended writer from a dead one. Nothing is sent to it.
+fn build_liveness_address(staging: &Array) -> io::Result<SocketAddr> {
+    if is_system_simulated() {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    SocketAddr::from_abstract_name(format!("epochstore-replacement-{:032x}", staging.get_object().0))
 }
 
 async fn find_own_entry(staging: &Array) -> Result<Option<DirectoryEntry>> {

@@ -11,10 +11,11 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use epochstore_client::{Array, Container, Epoch, ReadPosition, Segment};
+use epochstore_client::{Array, Container, Epoch, Error, ReadPosition, Segment};
 use epochstore_protocol::LeaseKey;
 use epochstore_server::parse_size;
 use indicatif::ProgressBar;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +29,7 @@ const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 /// The snapshot of a process that was killed disappears after this long.
 const PIN_LIFETIME: Duration = Duration::from_secs(60);
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
+const PIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Reads do not need the pool service, so they do not wait longer than this for it.
 const PIN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -80,7 +82,7 @@ impl Transfer {
         let size = self.array.get_size(position).await?;
         let range = offset..end.unwrap_or(size.value.max(offset));
         let pin = match range.end - range.start > BLOCK_BYTES * IN_FLIGHT_BLOCK_COUNT_MAX as u64 {
-            true => EpochPin::try_create(self.array.get_container(), size.epoch).await,
+            true => Some(EpochPin::acquire_lease(self.array.get_container(), size.epoch).await?),
             false => None,
         };
         let result = self.copy_range(range, &ReadPosition::Epoch(size.epoch)).await;
@@ -124,7 +126,7 @@ impl Transfer {
     }
 }
 
-/// A lease that is renewed in the background. Its failures are ignored: a read at an epoch that was
+/// A lease that is requested and renewed in the background. Its failures are ignored: a read at an epoch that was
 /// reclaimed fails with an error of its own.
 struct EpochPin {
     container: Container,
@@ -133,17 +135,20 @@ struct EpochPin {
 }
 
 impl EpochPin {
-    async fn try_create(container: &Container, epoch: Epoch) -> Option<Self> {
-        let key = LeaseKey::draw_key().ok()?;
-        timeout(PIN_TIMEOUT, container.hold_lease(key, epoch, PIN_LIFETIME)).await.ok()?.ok()?;
-        let renewed_container = container.clone();
+    /// Waits up to [`PIN_TIMEOUT`] for the first request, which then continues in the background.
+    async fn acquire_lease(container: &Container, epoch: Epoch) -> Result<Self> {
+        let (key, renewed_container) = (LeaseKey::draw_key()?, container.clone());
+        let (reply_sender, mut replies) = watch::channel(());
         let renewal = tokio::spawn(async move {
             loop {
-                sleep(PIN_RENEWAL_INTERVAL).await;
-                let _ = renewed_container.hold_lease(key, epoch, PIN_LIFETIME).await;
+                let result = renewed_container.hold_lease(key, epoch, PIN_LIFETIME).await;
+                reply_sender.send_replace(());
+                let is_unanswered = matches!(result, Err(Error::Unavailable(_) | Error::OutcomeUnknown(_)));
+                sleep(if is_unanswered { PIN_RETRY_DELAY } else { PIN_RENEWAL_INTERVAL }).await;
             }
         });
-        Some(Self { container: container.clone(), key, renewal })
+        let _ = timeout(PIN_TIMEOUT, replies.changed()).await;
+        Ok(Self { container: container.clone(), key, renewal })
     }
 
     async fn release_snapshot(self) {
