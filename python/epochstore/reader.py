@@ -58,6 +58,8 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     epoch: int
     # The failure of gets that were started before a fork.
     _get_error: Error | None = None
+    # Another handle whose lease protects this checkpoint, and which must not be collected earlier.
+    _shared_lease: Checkpoint | None = None
 
     def __init__(self, pool: Pool, native: _native.Reader) -> None:
         self.pool = pool
@@ -129,13 +131,17 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return self.pool.path, self.id, self.epoch
 
     def __getstate__(self) -> dict[str, Any]:
-        return super().__getstate__() | {"_variable_names": None, "_attributes": None, "_get_error": None}
+        return super().__getstate__() | dict.fromkeys(["_variable_names", "_attributes", "_get_error", "_shared_lease"])
 
     def __repr__(self) -> str:
         return f"<epochstore.Checkpoint step={self.step} id={self.id} epoch={self.epoch}>"
 
     def _attach_native(self) -> _native.Reader:
         return self.pool._get_native().attach_reader(self._handle)
+
+    def _protect_range(self) -> Checkpoint:
+        """Like `protect`, with one lease that also keeps all older checkpoints from retention."""
+        return Checkpoint(self.pool, self._get_native().protect_range())
 
     def _raise_get_error(self) -> None:
         if self._get_error is not None:

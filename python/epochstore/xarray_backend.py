@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import os
 import urllib.parse
@@ -14,6 +13,7 @@ from xarray.backends import BackendEntrypoint
 
 from epochstore._xarray_checkpoint import DecodedGroup, decode_groups
 from epochstore._xarray_dask import RunVariable
+from epochstore._xarray_leases import DatasetLeases, open_steps
 from epochstore._xarray_run import map_concurrently, stack_groups
 from epochstore.errors import InvalidArgumentError, NotFoundError
 from epochstore.pool import connect
@@ -86,11 +86,6 @@ def _resolve_url(url: str, pool: str | os.PathLike[str] | None, step: StepSelect
 def _open_checkpoints(run: Run, selector: slice | Iterable[int] | None) -> list[Checkpoint]:
     """Open the latest checkpoint of each selected step."""
 
-    def open_unless_deleted(step: int) -> Checkpoint | None:
-        with contextlib.suppress(NotFoundError):
-            return run.open_checkpoint(step)
-        return None
-
     def list_steps(bounds: slice) -> list[int]:
         steps = sorted({info.step for info in run.list_checkpoints() if info.is_complete})
         steps = [step for step in steps if bounds.start is None or step >= bounds.start]
@@ -98,13 +93,13 @@ def _open_checkpoints(run: Run, selector: slice | Iterable[int] | None) -> list[
 
     checkpoints: list[Checkpoint] = []
     if isinstance(selector, Iterable):
-        checkpoints = map_concurrently(run.open_checkpoint, list(selector))
+        checkpoints = open_steps(run, list(selector), may_skip_deleted=False)
     else:
         # The retention of a running job can delete any listed checkpoint before it is opened.
         previous_steps = None
         while not checkpoints and (steps := list_steps(selector or slice(None))) != previous_steps:
             previous_steps = steps
-            checkpoints = [opened for opened in map_concurrently(open_unless_deleted, steps) if opened is not None]
+            checkpoints = open_steps(run, steps, may_skip_deleted=True)
     if not checkpoints:
         raise NotFoundError(f"run {run.name!r} has no complete checkpoint for step={selector!r}")
     return checkpoints
@@ -137,10 +132,11 @@ def _open_groups(
     root_path = (group or "").strip("/")
     decoded = map_concurrently(lambda opened: decode_groups(opened, root_path, is_recursive, options), checkpoints)
     paths = dict.fromkeys(path for groups in reversed(decoded) for path in groups)
+    leases = DatasetLeases(checkpoints, set(paths))
     if not paths:
-        _release_group(checkpoints, set(), root_path)
+        leases.release_group(root_path)
         raise NotFoundError(f"{source!r} has no group {group!r}")
-    datasets, open_paths = {}, set(paths)
+    datasets = {}
     for path in paths:
         if is_stacked:
             parts = stack_groups([opened.step for opened in checkpoints], [groups.get(path) for groups in decoded])
@@ -148,15 +144,9 @@ def _open_groups(
             parts = decoded[0][path]
             parts.encoding.update(step=checkpoints[0].step, id=checkpoints[0].id, epoch=checkpoints[0].epoch)
         dataset = _build_dataset(parts)
-        dataset.set_close(functools.partial(_release_group, checkpoints, open_paths, path))
+        dataset.set_close(functools.partial(leases.release_group, path))
         datasets[(path.removeprefix(root_path).lstrip("/") or ".") if group else f"/{path}"] = dataset
     return datasets
-
-
-def _release_group(checkpoints: list[Checkpoint], open_paths: set[str], path: str) -> None:
-    open_paths.discard(path)
-    if not open_paths:
-        map_concurrently(Checkpoint.close, checkpoints)
 
 
 def _build_dataset(group: DecodedGroup) -> xarray.Dataset:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import pickle
 from pathlib import Path
 from typing import Any
 
@@ -187,3 +188,23 @@ def test_errors_name_their_cause(run: epochstore.Run) -> None:
     ]:
         with pytest.raises(epochstore.Error, match=cause):
             xarray.open_dataset(format_url(run) + suffix, engine="epochstore", **options)
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_one_range_lease_protects_all_steps(
+    run: epochstore.Run, monkeypatch: pytest.MonkeyPatch, is_copy: bool
+) -> None:
+    monkeypatch.setattr("epochstore._xarray_leases.LEASE_COUNT_MAX", 2)
+    for step in range(3):
+        write_field(run, step)
+    dataset = xarray.open_dataset(run)
+    if is_copy:
+        with dataset:
+            dataset = pickle.loads(pickle.dumps(dataset))
+    run.set_retention(1)
+    for step in (3, 4):
+        write_field(run, step)
+    assert [info.step for info in run.list_checkpoints()] == [0, 1, 2, 4]
+    dataset.close()
+    write_field(run, 5)
+    assert [info.step for info in run.list_checkpoints()] == [5]

@@ -16,8 +16,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) struct Lease(Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>);
 
 impl Lease {
-    pub(crate) async fn acquire(container: &Container, source: &Snapshot) -> Result<Self> {
-        let key = LeaseKey::draw_key()?;
+    pub(crate) async fn acquire(container: &Container, source: &Snapshot, key: LeaseKey) -> Result<Self> {
         match container.hold_lease(key, source.epoch, LEASE_LIFETIME).await {
             // A full catalog must not stop a restart. Each renewal tries again. If retention deletes the checkpoint
             // before one succeeds, reads fail with `EpochReclaimed`.

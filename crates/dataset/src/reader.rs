@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use epochstore_client::{Array, Container, ContainerHandle, Epoch, Error, Pool, ReadPosition, Result, Snapshot};
+use epochstore_protocol::LeaseKey;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
@@ -102,7 +103,17 @@ impl CheckpointReader {
 
     /// Returns a reader that keeps the checkpoint from retention by itself.
     pub async fn protect(self) -> Result<Self> {
-        let lease = Lease::acquire(&self.container, &self.snapshot).await?;
+        self.acquire_lease(LeaseKey::draw_key()?).await
+    }
+
+    /// Like [`Self::protect`], but the one lease also keeps all older checkpoints from retention. Those do not stay
+    /// readable after [`Run::delete_checkpoint`].
+    pub async fn protect_range(self) -> Result<Self> {
+        self.acquire_lease(LeaseKey::draw_range_key()?).await
+    }
+
+    async fn acquire_lease(self, key: LeaseKey) -> Result<Self> {
+        let lease = Lease::acquire(&self.container, &self.snapshot, key).await?;
         Ok(Self { lease: Some(Arc::new(lease)), ..self })
     }
 

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Error, ReadPosition, Result, Snapshot};
-use epochstore_protocol::{CheckpointChange, RunMarker, SnapshotKind};
+use epochstore_protocol::{CheckpointChange, RunMarker};
 
 use crate::incremental::discard_arrays;
 use crate::incremental::history::list_owned_arrays;
@@ -105,9 +105,8 @@ impl Run {
 
 /// Returns the checkpoints among `snapshots` that retention deletes. Only complete checkpoints supersede others.
 pub(crate) fn list_superseded(snapshots: &[Snapshot], keep_count: NonZeroU32) -> Vec<AttemptId> {
-    let has_reader = |checkpoint: &Snapshot| {
-        snapshots.iter().any(|other| other.epoch == checkpoint.epoch && other.get_kind() == SnapshotKind::Lease)
-    };
+    let leased_epochs = Vec::from_iter(snapshots.iter().filter_map(Snapshot::get_leased_epochs));
+    let has_reader = |checkpoint: &Snapshot| leased_epochs.iter().any(|epochs| epochs.contains(&checkpoint.epoch));
     // The highest `keep_count` steps of the newer checkpoints.
     let (mut highest_steps, mut superseded) = (BinaryHeap::new(), Vec::new());
     for (attempt, snapshot) in index_checkpoints(snapshots).into_iter().rev() {

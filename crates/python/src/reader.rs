@@ -34,6 +34,10 @@ impl NativeReader {
         block_on(py, async || CheckpointReader::clone(&self.0).protect().await).map(Self::new)
     }
 
+    fn protect_range(&self, py: Python<'_>) -> PyResult<Self> {
+        block_on(py, async || CheckpointReader::clone(&self.0).protect_range().await).map(Self::new)
+    }
+
     fn start_close(&self, py: Python<'_>) -> PyResult<NativeTask> {
         let reader = CheckpointReader::clone(&self.0);
         NativeTask::spawn(py, async move {

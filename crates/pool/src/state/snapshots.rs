@@ -129,7 +129,7 @@ impl PoolState {
         let build_marker =
             |marker: RunMarker| Some(Snapshot { name: marker.format_name(id), epoch, expiry_time: None });
         let mut snapshots = self.get_versioned_catalog().get_record(container)?.snapshots.iter();
-        let has_reader = snapshots.any(|other| other.epoch == epoch && other.get_kind() == SnapshotKind::Lease);
+        let has_reader = snapshots.any(|other| other.get_leased_epochs().is_some_and(|epochs| epochs.contains(&epoch)));
         match change {
             CheckpointChange::Pin => Ok((build_marker(RunMarker::Pin), None)),
             // Up to disk format 4, a deletion could leave only the pin.

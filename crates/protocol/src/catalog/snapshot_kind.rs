@@ -3,12 +3,16 @@
 //! A kind is stored as the form of the snapshot's name. Only the pool service forms such names, for the request of that
 //! kind, and it refuses them in `RecordSnapshot`, so no choice of a name can produce or block one.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use super::Snapshot;
-use crate::{Result, draw_random_id};
+use crate::{Epoch, Result, draw_random_id};
 
 const LEASE_PREFIX: &str = "reader-";
+/// The upper half of a range lease's id.
+const RANGE_LEASE_TAG: u64 = 0xffff_ffff;
 
 /// Identifies a checkpoint in its run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +62,11 @@ impl LeaseKey {
     /// Draws a new key.
     pub fn draw_key() -> Result<Self> {
         Ok(Self { id: draw_random_id()?, secret: draw_random_id()? })
+    }
+
+    /// Draws the key of a range lease, which also keeps all older checkpoints from retention.
+    pub fn draw_range_key() -> Result<Self> {
+        Self::draw_key().map(|key| Self { id: RANGE_LEASE_TAG << 32 | key.id, ..key })
     }
 
     /// Returns the name of the lease's snapshot.
@@ -118,6 +127,13 @@ impl Snapshot {
         // Before disk format 3, a read-only credential could give an expiring snapshot a checkpoint's name.
         let kind = SnapshotKind::parse_name(&self.name);
         if kind.allows_expiry(self.expiry_time.is_some()) { kind } else { SnapshotKind::User }
+    }
+
+    /// Returns the epochs of the checkpoints that this snapshot keeps from retention, if it is a lease.
+    pub fn get_leased_epochs(&self) -> Option<RangeInclusive<Epoch>> {
+        let id = parse_hexadecimal(self.name.strip_prefix(LEASE_PREFIX)?)?;
+        let first_epoch = if id >> 32 == RANGE_LEASE_TAG { Epoch::ZERO } else { self.epoch };
+        SnapshotKind::Lease.allows_expiry(self.expiry_time.is_some()).then_some(first_epoch..=self.epoch)
     }
 }
 

@@ -1,0 +1,97 @@
+"""Keeps the checkpoints of a dataset, and of its unpickled copies, from retention."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+import uuid
+import weakref
+from typing import Any, Self
+
+from epochstore._arguments import check_step
+from epochstore._xarray_run import map_concurrently
+from epochstore.errors import EpochReclaimedError, Error, NotFoundError
+from epochstore.reader import Checkpoint
+from epochstore.run import Run
+
+# A container has room for about 1,200 leases. A dataset with more checkpoints than this holds one range lease instead.
+LEASE_COUNT_MAX = 1000
+# A loaded dataset can be unpickled while the pool is down. After this timeout, the request continues in the background.
+_UNPICKLING_TIMEOUT_SECONDS = 5.0
+
+# A dataset and its close function can be pickled separately, and must then still share one lease.
+_leases_of_copies: weakref.WeakValueDictionary[uuid.UUID, Checkpoint] = weakref.WeakValueDictionary()
+
+
+def open_steps(run: Run, steps: list[int], *, may_skip_deleted: bool) -> list[Checkpoint]:
+    """Open the latest checkpoint of each step."""
+    range_lease = _acquire_range_lease(run, steps) if len(steps) > LEASE_COUNT_MAX else None
+
+    def open_step(step: int) -> Checkpoint | None:
+        try:
+            checkpoint = run.open_checkpoint(step)
+        except NotFoundError:
+            if may_skip_deleted:
+                return None
+            raise
+        if range_lease is not None and checkpoint.epoch <= range_lease.epoch:
+            checkpoint.close()
+            checkpoint._shared_lease = range_lease
+        return checkpoint
+
+    return [checkpoint for checkpoint in map_concurrently(open_step, steps) if checkpoint is not None]
+
+
+def _acquire_range_lease(run: Run, steps: list[int]) -> Checkpoint | None:
+    selected_steps = set(map(check_step, steps))
+    for info in reversed(run.list_checkpoints()):
+        if info.is_complete and info.step in selected_steps:
+            with contextlib.suppress(NotFoundError, EpochReclaimedError), run.open_checkpoint(id=info.id) as newest:
+                return newest._protect_range()
+    return None
+
+
+class DatasetLeases:
+    """Closes `checkpoints` with the last of the groups at `open_paths`.
+
+    An unpickled copy acquires a lease of its own, because it may outlive the original.
+    Dask's read tasks contain no copy.
+    """
+
+    def __init__(self, checkpoints: list[Checkpoint], open_paths: set[str]) -> None:
+        self._checkpoints = checkpoints
+        self._open_paths = open_paths
+        self._id = uuid.uuid4()
+
+    def release_group(self, path: str) -> None:
+        self._open_paths.discard(path)
+        if not self._open_paths:
+            map_concurrently(Checkpoint.close, self._checkpoints)
+            for lease in {checkpoint._shared_lease for checkpoint in self._checkpoints}:
+                if lease is not None:
+                    if _leases_of_copies.get(self._id) is lease:
+                        _leases_of_copies.pop(self._id, None)
+                    lease.close()
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if self._open_paths:
+            thread = threading.Thread(target=self._protect_copy, daemon=True)
+            thread.start()
+            thread.join(_UNPICKLING_TIMEOUT_SECONDS)
+
+    def _protect_copy(self) -> None:
+        # A read reports a deleted checkpoint or an unreachable pool.
+        with contextlib.suppress(Error, OSError):
+            lease = _leases_of_copies.get(self._id)
+            # A forked child does not hold its parent's lease.
+            if lease is None or lease._find_native() is None:
+                newest = max(self._checkpoints, key=lambda checkpoint: checkpoint.epoch)
+                lease = newest._protect_range() if len(self._checkpoints) > 1 else newest.protect()
+            if self._open_paths:
+                _leases_of_copies[self._id] = lease
+                for checkpoint in self._checkpoints:
+                    checkpoint._shared_lease = lease
