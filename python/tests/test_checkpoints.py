@@ -200,3 +200,17 @@ def test_read_only_credential(run: epochstore.Run, local_pool: LocalPool, tmp_pa
         assert checkpoint["step"][()] == 7
     with pytest.raises(epochstore.PermissionDeniedError):
         read_only_run.begin_checkpoint(8)
+
+
+def test_partly_overwritten_strings_stay_readable(run: epochstore.Run) -> None:
+    generator, expected = np.random.default_rng(0), np.full((24, 16), "", object)
+    with run.begin_checkpoint(0) as checkpoint:
+        variable = checkpoint.define("labels", expected.shape, str)
+        for version in range(40):
+            key = tuple(
+                slice(generator.integers(length // 2), length - generator.integers(4), generator.choice([1, 1, 2]))
+                for length in expected.shape
+            )
+            expected[key] = f"{version:08}" * 2048
+            variable[key] = expected[key]
+    assert (run.open_checkpoint()["labels"][:] == expected).all()

@@ -1,17 +1,19 @@
 //! Variable-length strings. A put stores its texts in single values, and the elements are references into them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use epochstore_client::{Container, Error, Object, ReadPosition, Result};
 use epochstore_protocol::{Threshold, define_threshold, draw_random_id};
 
 use crate::names::AttemptId;
+use crate::read::run_loads;
 use crate::record::open_run_object;
 
 /// A reference is a little-endian 64-bit blob id, 32-bit offset and 32-bit length. Blob 0 means unwritten.
 pub(crate) const REFERENCE_BYTES: usize = 16;
 /// A blob is closed at this size, which bounds what the read of one string fetches besides it.
-const BLOB_BYTES_TARGET: Threshold<usize> = define_threshold!(1 << 20, 8..=128);
+pub(crate) const BLOB_BYTES_TARGET: Threshold<usize> = define_threshold!(1 << 20, 8..=128);
 /// Upper bound of the length of one string.
 const STRING_BYTES_MAX: usize = 32 << 20;
 
@@ -20,6 +22,13 @@ pub(crate) struct StringStore {
     object: Object,
     /// The dkey of all blobs. Without one each blob has its own, so that they spread over the groups.
     shared_dkey: Option<String>,
+}
+
+pub(crate) struct StoredBlob {
+    pub(crate) id: u64,
+    /// The indexes of its strings among those of its put.
+    pub(crate) positions: Range<u64>,
+    pub(crate) byte_count: usize,
 }
 
 pub(crate) fn validate_strings(texts: &[impl AsRef<str>]) -> Result<()> {
@@ -45,23 +54,35 @@ impl StringStore {
         (self.shared_dkey.as_ref().unwrap_or(&akey).clone(), akey)
     }
 
-    /// Stores valid `texts` and returns their concatenated references.
-    pub(crate) async fn store_strings(&self, texts: &[impl AsRef<str>]) -> Result<Vec<u8>> {
+    /// Stores valid `texts` and returns their concatenated references, and the new blobs.
+    pub(crate) async fn store_strings(&self, texts: &[impl AsRef<str>]) -> Result<(Vec<u8>, Vec<StoredBlob>)> {
         let mut references = Vec::with_capacity(texts.len() * REFERENCE_BYTES);
-        let mut texts = texts.iter().peekable();
+        let (mut texts, mut blobs) = (texts.iter().peekable(), Vec::new());
         while texts.peek().is_some() {
             let (blob_id, mut blob) = (draw_random_id()? | 1, Vec::new());
+            let first_position = (references.len() / REFERENCE_BYTES) as u64;
             while let Some(text) = texts.next_if(|_| !BLOB_BYTES_TARGET.is_reached_by(blob.len())) {
                 let text = text.as_ref().as_bytes();
                 let reference = u128::from(blob_id) | (blob.len() as u128) << 64 | (text.len() as u128) << 96;
                 references.extend(reference.to_le_bytes());
                 blob.extend(text);
             }
+            let positions = first_position..(references.len() / REFERENCE_BYTES) as u64;
+            blobs.push(StoredBlob { id: blob_id, positions, byte_count: blob.len() });
             let (dkey, akey) = self.format_key(blob_id);
             // The condition turns a repeated random id into an error instead of another put's text.
             self.object.put_if(dkey.as_bytes(), akey.as_bytes(), None, blob).await?;
         }
-        Ok(references)
+        Ok((references, blobs))
+    }
+
+    pub(crate) async fn remove_blobs(&self, blob_ids: &[u64]) -> Result<()> {
+        let removals = blob_ids.iter().map(|&blob_id| async move {
+            let ((dkey, _), mut batch) = (self.format_key(blob_id), self.object.get_container().begin_batch());
+            batch.punch_dkey(&self.object, dkey.as_bytes())?;
+            batch.commit().await
+        });
+        run_loads(removals.collect()).await.map(drop)
     }
 
     /// Returns the text of each of the concatenated `references`.

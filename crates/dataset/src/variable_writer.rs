@@ -102,9 +102,15 @@ impl VariableWriter {
         let (output, element_bytes) = (&self.checkpoint.shared.output, self.definition.get_element_bytes());
         let mut call = output.begin_call().await?;
         let result = async {
-            let references = StringStore::new(output.object.clone()).store_strings(texts).await?;
+            let store = StringStore::new(output.object.clone());
+            let (references, blobs) = store.store_strings(texts).await?;
             let strides = Strides::new_dense(&hyperslab.count, element_bytes);
-            self.queue_hyperslab(&mut call, hyperslab, &strides, (&references, None)).await
+            self.queue_hyperslab(&mut call, hyperslab, &strides, (&references, None)).await?;
+            let pattern = Target::from_hyperslab(hyperslab).get_pattern();
+            let overwritten_ids =
+                self.checkpoint.shared.blobs.lock().add_put(&self.name, &self.definition.shape, pattern, blobs);
+            // The new references need not be durable, since no commit succeeds without their stream.
+            store.remove_blobs(&overwritten_ids).await
         };
         let result = result.await;
         self.finish_put(call, result).await

@@ -21,7 +21,7 @@ use crate::geometry::DecompositionCache;
 use crate::incremental::{IncrementalAccess, acquire_arrays};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
-use crate::write::{AttachOptions, Declarations, Output};
+use crate::write::{AttachOptions, BlobLog, Declarations, Output};
 use crate::{Attribute, CheckpointInfo, VariableDefinition, VariableWriter};
 
 /// Upper bound of the wait in [`CheckpointWriter::abandon`].
@@ -39,6 +39,8 @@ pub(crate) struct SharedWriter {
     pub(crate) output: Arc<Output>,
     pub(crate) declarations: Declarations,
     pub(crate) decompositions: DecompositionCache,
+    /// It changes only during a call of `output`, so it has the order of the stream's pieces.
+    pub(crate) blobs: Mutex<BlobLog>,
     incremental_access: IncrementalAccess,
     /// Set once [`IncrementalAccess::AfterCommits`] has waited for the commits.
     acquired_arrays: tokio::sync::OnceCell<()>,
@@ -103,6 +105,7 @@ impl CheckpointWriter {
             declarations: Declarations::new(output.clone()),
             output,
             decompositions: DecompositionCache::default(),
+            blobs: Mutex::default(),
             incremental_access,
             acquired_arrays: tokio::sync::OnceCell::new(),
             incremental_arrays: Mutex::default(),

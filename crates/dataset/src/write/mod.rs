@@ -6,6 +6,7 @@
 //! | `output` | a handle's current stream, from its registration to its flush record |
 //! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
 //! | `overwrites`, `reclamation` | finds and frees the units that later puts have overwritten |
+//! | `string_overwrites` | finds the overwritten blobs of string variables |
 //! | `writers` | the stored state of each stream |
 //! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
 //! | `array` | puts of incremental variables |
@@ -28,6 +29,7 @@ mod queue;
 mod reclamation;
 mod replication;
 mod stream_set;
+mod string_overwrites;
 mod summary;
 mod table;
 mod tickets;
@@ -40,5 +42,6 @@ pub(crate) use deferred::build_index_shard;
 pub(crate) use merge::{merge_records, sort_flush_records};
 pub(crate) use output::{AttachOptions, Output, OutputCall};
 pub(crate) use pages::write_streams;
+pub(crate) use string_overwrites::BlobLog;
 pub(crate) use units::PutData;
 pub(crate) use writers::{WriterTable, verify_writers};

@@ -3,6 +3,7 @@
 //! The search may miss a unit, so that its time stays proportional to the pieces and bytes that were added. It never
 //! reports a unit that has a visible element.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochstore_client::{Stream, StreamId};
@@ -18,7 +19,7 @@ use crate::geometry::{BoxTree, Pattern, is_covered};
 /// The log forgets its pieces when it has more than this many.
 pub(super) const LOGGED_PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 18, 2..=32);
 /// Each comparison of two pieces is charged to this many written bytes.
-const COMPARISON_BYTES: u64 = 4096;
+pub(super) const COMPARISON_BYTES: u64 = 4096;
 /// A part of a piece is compared with at least this many pieces, however small it is.
 const COMPARISON_COUNT_MIN: u64 = 32;
 
@@ -143,13 +144,9 @@ impl VariableLog {
             visible_units.retain(|&mut unit| {
                 let start = (unit * unit_bytes).saturating_sub(address);
                 let end = ((unit + 1) * unit_bytes - address).min(pattern.get_element_count() * element_bytes);
-                let comparison_count = COMPARISON_COUNT_MIN.max((end - start) / 64) as usize;
-                let find_later = |bounds: &[_]| {
-                    let overlapping = tree.iter_overlapping(bounds).take(comparison_count);
-                    overlapping.filter(|&other| other > index).map(|other| patterns[other].clone()).collect()
-                };
                 let positions = start / element_bytes..end.div_ceil(element_bytes);
-                let is_overwritten = is_repeated || is_covered(pattern, positions, shape, find_later);
+                let is_overwritten =
+                    is_repeated || is_part_overwritten((&patterns, &tree), index, positions, shape, element_bytes);
                 parts.extend(is_overwritten.then_some((*stream, unit, end - start)));
                 !is_overwritten
             });
@@ -158,4 +155,20 @@ impl VariableLog {
         self.comparison_budget = 0;
         parts
     }
+}
+
+/// Returns whether later `patterns` have all elements at `positions` of the piece at `index`. `tree` has their bounds.
+pub(super) fn is_part_overwritten(
+    (patterns, tree): (&[&Pattern], &BoxTree),
+    index: usize,
+    positions: Range<u64>,
+    shape: &[u64],
+    element_bytes: u64,
+) -> bool {
+    let comparison_count = COMPARISON_COUNT_MIN.max((positions.end - positions.start) * element_bytes / 64) as usize;
+    let find_later = |bounds: &[_]| {
+        let overlapping = tree.iter_overlapping(bounds).take(comparison_count);
+        overlapping.filter(|&other| other > index).map(|other| patterns[other].clone()).collect()
+    };
+    is_covered(patterns[index], positions, shape, find_later)
 }
