@@ -15,7 +15,7 @@ use crate::attempt_record::{AttemptRecord, AttemptStatus, create_record, load_at
 use crate::commit::Ownership;
 use crate::format::Manifest;
 use crate::incremental::history::SharedHistory;
-use crate::incremental::{ArraySources, IncrementalAccess, Lineage, restore_arrays};
+use crate::incremental::{ArraySources, IncrementalAccess, InheritedVariables, Lineage, restore_arrays};
 use crate::names::{ATTEMPTS_DKEY, AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
 use crate::retention::list_superseded;
@@ -105,7 +105,8 @@ impl Run {
         self.begin_attempt(step, base, JobKind::Application).await
     }
 
-    /// Like [`Self::begin_checkpoint`], for a tool that adds one checkpoint to a run.
+    /// Like [`Self::begin_checkpoint`], for a tool that adds one checkpoint to a run. Its incremental variables inherit no
+    /// values, so they need no base, and the tool must write every element.
     ///
     /// A job that computes between two checkpoints cannot be told from one that has ended. So without `may_take_over`,
     /// this fails with [`Error::ConditionFailed`] if the run's last job is another one, and not a finished import.
@@ -153,6 +154,7 @@ impl Run {
                 "step {step} cannot begin: the run has incremental variables, so commit or abort the open checkpoint"
             )));
         }
+        // The draw fences other jobs, so no later error may claim that nothing has changed.
         let attempt = AttemptId { serial: self.draw_serial(kind).await?, step };
         self.shared.job.lock().open_serials.insert(attempt.serial);
         let (creation_epoch, inherited_arrays) = (Epoch::ZERO, ArraySources::new());
@@ -164,6 +166,7 @@ impl Run {
             restored_version: self.get_container().get_pool().get_session().get_restored_version(),
             writer_count: 1.into(),
             inherited_arrays,
+            inherited_variables: InheritedVariables::default(),
             history: SharedHistory::default(),
             lacks_predecessor: !is_exclusive,
         };
@@ -177,17 +180,20 @@ impl Run {
             batch
                 .raise_dkey_fence(&object, ATTEMPTS_DKEY.as_bytes(), attempt.serial)
                 .raise_directory_fence(attempt.serial);
-            self.raise_fence(attempt.serial, attempt.serial, |_| batch.commit()).await?;
+            self.raise_fence(attempt.serial, attempt.serial, |_| batch.commit())
+                .await
+                .map_err(Error::mark_possibly_applied)?;
         }
         let (records, snapshots, keep_count) = tokio::try_join!(
             load_attempt_records(&object),
             self.get_container().list_snapshots(),
             self.load_keep_count()
-        )?;
+        )
+        .map_err(Error::mark_possibly_applied)?;
         needs_fence |= records.iter().any(|record| self.is_abandoned(record))
             || !self.list_abandoned_candidates(&snapshots, attempt.serial).is_empty();
         if needs_fence {
-            self.advance_fence(attempt.serial, attempt.serial).await?;
+            self.advance_fence(attempt.serial, attempt.serial).await.map_err(Error::mark_possibly_applied)?;
             // Read again, since the earlier job could add records until the fence was raised.
             self.reclaim_abandoned_attempts(&object, attempt.serial).await.map_err(Error::mark_possibly_applied)?;
         }
@@ -203,7 +209,7 @@ impl Run {
         match predecessor.filter(|_| !is_exclusive) {
             Some(last) => (ownership.history, ownership.lacks_predecessor) = (last.history, last.lacks_predecessor),
             None => {
-                let possible_bases = self.inherit_variables(&object, &mut ownership, base, is_exclusive).await;
+                let possible_bases = self.inherit_variables(&object, &mut ownership, base, kind, is_exclusive).await;
                 required_checkpoints.extend(possible_bases.map_err(Error::mark_possibly_applied)?);
                 ownership.history.lock().add_predecessors(&open_serials);
             }
@@ -234,7 +240,9 @@ impl Run {
         // A job that died inside its commit has left this snapshot. It goes first, because it never expires and a repeated
         // deletion would not find an unlisted attempt.
         self.remove_marker(RunMarker::Candidate, attempt).await?;
-        remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status).await?;
+        remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status)
+            .await
+            .map_err(Error::mark_possibly_applied)?;
         // A running commit may have created it since, and found the attempt intact.
         self.remove_marker(RunMarker::Candidate, attempt).await.map_err(Error::mark_possibly_applied)?;
         Ok(true)
@@ -247,11 +255,12 @@ impl Run {
         object: &Object,
         ownership: &mut Ownership,
         base: CheckpointSelector,
+        kind: JobKind,
         is_exclusive: bool,
     ) -> Result<Vec<AttemptId>> {
         let mut retry_count = 0;
         loop {
-            match self.try_inherit_variables(object, ownership, base, is_exclusive).await {
+            match self.try_inherit_variables(object, ownership, base, kind, is_exclusive).await {
                 Err(Error::EpochReclaimed { .. } | Error::NotFound(_)) if retry_count < BASE_RETRY_COUNT_MAX => {
                     retry_count += 1
                 }
@@ -265,16 +274,21 @@ impl Run {
         object: &Object,
         ownership: &mut Ownership,
         base: CheckpointSelector,
+        kind: JobKind,
         is_exclusive: bool,
     ) -> Result<Vec<AttemptId>> {
         let (container, attempt) = (object.get_container(), ownership.attempt);
-        let (checkpoints, last_begin) = tokio::try_join!(
+        let (checkpoints, keep_count, last_begin) = tokio::try_join!(
             self.load_checkpoints(),
+            self.load_keep_count(),
             object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest)
         )?;
+        let is_retention_reached = keep_count.is_some_and(|count| checkpoints.len() >= count.get() as usize);
         let lineage = self.shared.job.lock().lineage.clone();
         let (base, mut history, access) = match base {
-            CheckpointSelector::Latest => lineage.find_base(container, attempt.step, &checkpoints).await?,
+            CheckpointSelector::Latest => {
+                lineage.find_base(container, attempt.step, &checkpoints, is_retention_reached).await?
+            }
             _ => {
                 let base = self.select_checkpoint(&checkpoints, base).await?;
                 (Some(base), lineage.load_history(container, &checkpoints, base).await?, IncrementalAccess::Allowed)
@@ -283,7 +297,13 @@ impl Run {
         let possible_bases =
             base.map_or_else(|| lineage.list_possible_bases(attempt.step, &checkpoints, access), |base| vec![base]);
         history.mark_deleted_arrays(&checkpoints);
-        let sources = history.list_arrays();
+        if let Some(base) = base {
+            self.shared.job.lock().lineage.record_base(attempt, base);
+        }
+        let (sources, access) = match kind {
+            JobKind::Application => (history.list_arrays(), access),
+            JobKind::Import { .. } => (ArraySources::new(), IncrementalAccess::Allowed),
+        };
         *ownership.history.lock() = history;
         if !is_exclusive {
             return Ok(possible_bases);
@@ -291,6 +311,8 @@ impl Run {
         let is_rolled_back = last_begin.value.is_none_or(|stored| stored.epoch.0 != attempt.serial);
         let is_base_current = self.shared.job.lock().incremental_base.take() == base && !is_rolled_back;
         restore_arrays(container, &checkpoints, &sources, is_base_current).await?;
+        ownership.inherited_variables =
+            Box::pin(InheritedVariables::load_restored(container, &checkpoints, &sources)).await?;
         self.shared.job.lock().has_inherited_arrays = !sources.is_empty();
         (ownership.inherited_arrays, ownership.access) = (sources, access);
         Ok(possible_bases)

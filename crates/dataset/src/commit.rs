@@ -18,7 +18,7 @@ use crate::background::RunningCommit;
 use crate::coverage::{verify_coverage, verify_full_coverage, verify_rewrite};
 use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
 use crate::incremental::history::SharedHistory;
-use crate::incremental::{ArraySources, IncrementalAccess, remove_omitted_arrays};
+use crate::incremental::{ArraySources, IncrementalAccess, InheritedVariables, remove_omitted_arrays};
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
@@ -40,6 +40,7 @@ pub(crate) struct Ownership {
     /// The least count of writers that must flush, this process included.
     pub(crate) writer_count: AtomicU32,
     pub(crate) inherited_arrays: ArraySources,
+    pub(crate) inherited_variables: InheritedVariables,
     pub(crate) history: SharedHistory,
     /// Whether an older attempt was open at the beginning, and does not share `history`.
     pub(crate) lacks_predecessor: bool,
@@ -217,10 +218,7 @@ impl Ownership {
         let ((), checkpoints) = tokio::try_join!(self.verify_intact(), self.run.load_checkpoints())?;
         let candidate =
             CheckpointReader::new(container, self.attempt, candidate.clone()).with_manifest(head, manifest)?;
-        let is_inherited = |variable: &VariableReader| match &variable.storage {
-            Storage::Array(array) => self.inherited_arrays.contains_key(array.get_name()),
-            Storage::Streams(..) => false,
-        };
+        let is_inherited = |variable: &VariableReader| self.inherited_variables.contains_variable(variable);
         if let Some(cause) = unfinished_cause {
             let latest = checkpoints.into_iter().next_back();
             let latest = latest.map(|(attempt, snapshot)| CheckpointReader::new(container, attempt, snapshot));
@@ -230,7 +228,10 @@ impl Ownership {
         for variable in candidate.list_variables().await? {
             let loss = match &variable.storage {
                 // It has every element of its base, which need not be the latest checkpoint.
-                _ if is_inherited(&variable) => continue,
+                _ if is_inherited(&variable) => match self.inherited_variables.describe_fill_change(&variable) {
+                    None => continue,
+                    change => change,
+                },
                 Storage::Array(_) => self.history.lock().describe_loss(&variable.name),
                 Storage::Streams(..) => None,
             };

@@ -19,6 +19,14 @@ impl VariableDefinition {
     pub(crate) fn resolve_fill_value(&self, attribute: Option<&AttributeValue>) -> Option<Vec<u8>> {
         self.fill_value.clone().or_else(|| convert_fill_attribute(attribute?, self.data_type))
     }
+
+    /// Returns the formatted values of an unwritten element under this definition and under `other`, if they differ.
+    pub(crate) fn compare_fill_values(&self, other: &Self) -> Option<[String; 2]> {
+        let zeros = vec![0; self.get_element_bytes()];
+        let elements = [self, other].map(|definition| definition.fill_value.as_ref().unwrap_or(&zeros));
+        (!is_same_value(self.data_type, elements[0], elements[1]))
+            .then(|| elements.map(|element| self.data_type.format_element(element)))
+    }
 }
 
 /// Returns the attribute to store for `value`: a number gets the variable's type. Fails unless `value` is one element of

@@ -3,26 +3,23 @@
 //! A checkpoint's snapshot has the arrays of only those variables that it defines, so deleting the last checkpoint with
 //! a variable frees it. The attempt's [`VariableHistory`] names the ancestor from which each array is restored.
 
+mod acquisition;
 pub(crate) mod history;
+mod inheritance;
 mod name_filter;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::sync::Arc;
 
 use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
-use epochstore_protocol::Backoff;
 use serde::{Deserialize, Serialize};
 
-use crate::attempt_record::{AttemptStatus, load_attempt_records};
+pub(crate) use self::acquisition::acquire_arrays;
+pub(crate) use self::inheritance::InheritedVariables;
 use crate::format::Manifest;
 use crate::incremental::history::{SharedHistory, VariableHistory};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
-use crate::record::{list_array_names, open_run_object};
-use crate::run::index_checkpoints;
-
-/// The delay between two checks for the end of earlier commits doubles from the minimum to the maximum.
-const POLL_DELAY_MIN: Duration = Duration::from_millis(5);
-const POLL_DELAY_MAX: Duration = Duration::from_secs(1);
+use crate::record::list_array_names;
 
 /// Upper bounds of the arrays in one restoring commit, and of their pairs of an array and a group.
 const RESTORED_ARRAY_COUNT_MAX: usize = 256;
@@ -48,7 +45,14 @@ pub(crate) enum IncrementalAccess {
 pub(crate) struct Lineage {
     /// Of the job's checkpoints, the one that began last.
     committed: Option<AttemptId>,
-    /// Whether the base of that checkpoint was ambiguous, so that it passes on no arrays.
+    /// The checkpoints that the job has committed or continued from, deleted ones included, except those that it has
+    /// bypassed by continuing from an older one.
+    ancestors: Arc<BTreeSet<AttemptId>>,
+    /// Whether the job has continued from another job's checkpoint, whose own ancestors are not in `ancestors`.
+    has_unknown_ancestors: bool,
+    /// The last attempt that has chosen a base, and that base, until the attempt commits.
+    pending_base: Option<(AttemptId, AttemptId)>,
+    /// Whether the base of `committed` was ambiguous, so that it passes on no arrays.
     is_ambiguous: bool,
     /// The checkpoints that the job has opened since then.
     opened: BTreeSet<AttemptId>,
@@ -92,6 +96,10 @@ impl Lineage {
         self.opened_during_commit.clear();
     }
 
+    pub(crate) fn record_base(&mut self, attempt: AttemptId, base: AttemptId) {
+        self.pending_base = Some((attempt, base));
+    }
+
     /// `history` is that of `checkpoint`, or `None` if it lacks a predecessor.
     pub(crate) fn record_commit(
         &mut self,
@@ -100,6 +108,14 @@ impl Lineage {
         history: Option<&SharedHistory>,
     ) {
         self.opened = self.opened_during_commit.clone();
+        let ancestors = Arc::make_mut(&mut self.ancestors);
+        if let Some((attempt, base)) = self.pending_base.take_if(|(attempt, _)| *attempt <= checkpoint)
+            && attempt == checkpoint
+        {
+            self.has_unknown_ancestors |= ancestors.insert(base);
+            ancestors.extract_if(base..checkpoint, |ancestor| *ancestor != base).for_each(drop);
+        }
+        ancestors.insert(checkpoint);
         // Overlapping attempts commit in any order.
         if self.committed > Some(checkpoint) {
             return;
@@ -135,21 +151,28 @@ impl Lineage {
     }
 
     /// Returns the default base of `step` if it is certain, and the history that the attempt continues. An ambiguity
-    /// restricts the access only if a possible base has incremental variables.
+    /// restricts the access only if a possible base has incremental variables. `is_retention_reached` says whether
+    /// retention may have deleted checkpoints.
     pub(crate) async fn find_base(
         &self,
         container: &Container,
         step: i64,
         checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        is_retention_reached: bool,
     ) -> Result<(Option<AttemptId>, VariableHistory, IncrementalAccess)> {
         let ids = Vec::from_iter(checkpoints.keys().copied());
         let (base, access) = self.choose_base(step, &ids);
         let current = if self.opened.is_empty() { BTreeSet::from_iter(self.committed) } else { self.opened.clone() };
         let is_current_deleted = current.iter().any(|checkpoint| checkpoint.step <= step)
             && !current.iter().any(|checkpoint| checkpoints.contains_key(checkpoint));
-        let is_refused = is_current_deleted || (self.is_ambiguous && base == self.committed);
+        let is_pending_base_deleted = self.opened.is_empty()
+            && self.pending_base.is_some_and(|(_, pending)| pending.step < step && Some(pending) > base);
+        let is_refused = is_current_deleted || is_pending_base_deleted || (self.is_ambiguous && base == self.committed);
         let mut history = VariableHistory::default();
-        if access == IncrementalAccess::Allowed && !is_refused {
+        if access == IncrementalAccess::Allowed
+            && !is_refused
+            && !self.may_skip_ancestor(step, base, is_retention_reached)
+        {
             if let Some(base) = base {
                 history = self.load_history(container, checkpoints, base).await?;
             }
@@ -161,6 +184,15 @@ impl Lineage {
         }
         let is_ambiguous = is_refused || history.has_incremental_variables();
         Ok((None, history, if is_ambiguous { IncrementalAccess::AmbiguousBase } else { IncrementalAccess::Allowed }))
+    }
+
+    /// Returns whether a deleted ancestor may have been the default base of `step`, instead of `base`.
+    fn may_skip_ancestor(&self, step: i64, base: Option<AttemptId>, is_retention_reached: bool) -> bool {
+        self.opened.is_empty()
+            && match self.ancestors.iter().rfind(|ancestor| ancestor.step < step || Some(**ancestor) == base) {
+                Some(&ancestor) => Some(ancestor) > base,
+                None => self.has_unknown_ancestors && is_retention_reached,
+            }
     }
 
     /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of
@@ -230,41 +262,6 @@ pub(crate) async fn discard_arrays(container: &Container, attempt: AttemptId, na
         Ok(_) | Err(Error::Fenced { .. }) => Ok(()),
         Err(error) => Err(error),
     }
-}
-
-/// Gives the incremental arrays to an `attempt` with [`IncrementalAccess::AfterCommits`], once no older one is open.
-pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) -> Result<()> {
-    let timeout = container.get_pool().get_session().get_options().timeout;
-    // The sum of the delays excludes any time for which the job is suspended.
-    let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
-    while let Some(older) = find_open_predecessor(container, attempt).await? {
-        if wait_duration >= timeout {
-            return Err(Error::Unavailable(format!(
-                "an incremental variable of step {} waited for the commit of step {} for timeout={timeout:?}",
-                attempt.step, older.step
-            )));
-        }
-        let delay = backoff.take_mean_delay();
-        tokio::time::sleep(delay).await;
-        wait_duration += delay;
-    }
-    // Keeps a repeated abort or a deletion of an older attempt from discarding this one's arrays.
-    let mut batch = container.begin_batch();
-    batch.raise_directory_fence(attempt.serial);
-    batch.commit().await.map(drop)
-}
-
-async fn find_open_predecessor(container: &Container, attempt: AttemptId) -> Result<Option<AttemptId>> {
-    let mut records = load_attempt_records(&open_run_object(container)).await?;
-    records.retain(|record| {
-        record.attempt < attempt && matches!(record.status, AttemptStatus::Open | AttemptStatus::OpenOverlapping)
-    });
-    if records.is_empty() {
-        return Ok(None);
-    }
-    // The record of a complete checkpoint stays open if the cleanup after its commit has failed.
-    let checkpoints = index_checkpoints(&container.list_snapshots().await?);
-    Ok(records.into_iter().map(|record| record.attempt).find(|older| !checkpoints.contains_key(older)))
 }
 
 #[cfg(test)]

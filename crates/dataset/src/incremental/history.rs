@@ -123,7 +123,7 @@ impl VariableHistory {
             });
         };
         let cause = match kind {
-            SourceKind::Array => "was still being committed",
+            SourceKind::Array => "was still being committed, or its array was deleted during this attempt",
             SourceKind::NotIncremental => "did not store it as incremental",
             SourceKind::Deleted => "has been deleted",
             SourceKind::Ambiguous => "is not known to be an ancestor unless it is named as the base",
@@ -248,15 +248,17 @@ pub(crate) async fn list_owned_arrays(checkpoint: &CheckpointReader) -> Result<V
 async fn load_checkpoint(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
     let (record, definitions, arrays) =
         tokio::join!(load_record(checkpoint), checkpoint.list_definitions(), list_owned_arrays(checkpoint));
-    let (mut record, definitions) = match record.and_then(|record| Ok((record, definitions?))) {
+    let (mut record, definitions, is_damaged) = match record.and_then(|record| Ok((record, definitions?, false))) {
         // A damaged checkpoint must not keep the job from writing the next one.
         Err(Error::DataUnreadable(_) | Error::Corrupt(_)) => {
             let history = VariableHistory { unreadable_step: Some(checkpoint.get_step()), ..Default::default() };
-            (OmittedRecord { history, lacks_predecessor: false }, Vec::new())
+            (OmittedRecord { history, lacks_predecessor: false }, Vec::new(), true)
         }
         result => result?,
     };
-    for array_name in arrays? {
+    // A manifest names all variables. Any other array is from a refused definition, or from an ended attempt.
+    let has_manifest = !is_damaged && checkpoint.load_manifest().await?.is_some();
+    for array_name in arrays?.into_iter().filter(|_| !has_manifest) {
         // A definition that was refused may have left an empty array, which must not replace a known source.
         let source = Source { attempt: checkpoint.attempt, kind: SourceKind::Array };
         record.history.sources.entry(array_name[INCREMENTAL_PREFIX.len()..].into()).or_insert(source);

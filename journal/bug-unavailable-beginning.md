@@ -1,0 +1,17 @@
+# A beginning that reported no change had fenced the running job
+
+Found by a model, as a tester.
+
+**Symptom.** A second job's `begin_checkpoint` failed with `Unavailable`, and the first job's next checkpoint with `Fenced`.
+
+**Cause.** Three steps after the draw of the serial number returned their errors unchanged, as did one in the deletion of an
+attempt.
+
+**Fix.** They report `OutcomeUnknown`.
+
+**Rejected.** Undoing the draw needs the pool that has just failed to answer.
+
+**Cost.** None.
+
+**Tests.** Case `unavailable_beginning_fences_job`. The tester's version paused the service's leader and did not always fail;
+this one ends the quorum.

@@ -1,0 +1,76 @@
+"""An incremental variable keeps the values of its base, or its checkpoint is refused."""
+
+from __future__ import annotations
+
+import contextlib
+import pickle
+
+import pytest
+
+import epochstore
+
+
+def write_element(run: epochstore.Run, step: int, base_step: int | None = None) -> None:
+    with run.begin_checkpoint(step, base_step=base_step) as checkpoint:
+        checkpoint.define("total", 6, "i4", incremental=True)[step] = step
+
+
+def test_restarted_job_cannot_repeat_a_step_whose_base_was_deleted(run: epochstore.Run) -> None:
+    run.set_retention(2)
+    for step in range(1, 5):
+        write_element(run, step)
+    restarted = run.pool.container(run.name)
+    write_element(restarted, 5)
+    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
+        write_element(restarted, 3)
+
+
+def test_repeated_attempt_is_refused_after_the_deletion_of_its_base(run: epochstore.Run) -> None:
+    for step in (1, 2):
+        write_element(run, step)
+    restarted = run.pool.container(run.name)
+    restarted.begin_checkpoint(3).abort()
+    run.delete_checkpoint(2)
+    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
+        write_element(restarted, 3)
+
+
+def test_deleted_step_that_a_named_base_bypassed_is_no_ancestor(run: epochstore.Run) -> None:
+    for step in (1, 2):
+        write_element(run, step)
+    run.delete_checkpoint(2)
+    write_element(run, 4, base_step=1)
+    write_element(run, 3)
+    assert run.open_checkpoint(3)["total"][:].tolist() == [0, 1, 0, 3, 0, 0]
+
+
+def test_fill_attribute_may_change_if_no_value_does(run: epochstore.Run) -> None:
+    write_element(run, 1)
+    with run.begin_checkpoint(2) as checkpoint:
+        checkpoint.define("total", 6, "i4", incremental=True, attrs={"_FillValue": 0})[0] = 2
+    with run.begin_checkpoint(3) as checkpoint:
+        checkpoint.define("total", 6, "i4", incremental=True, attrs={"_FillValue": -1})[2:] = 3
+    assert run.open_checkpoint(3)["total"][:].tolist() == [2, 1, 3, 3, 3, 3]
+
+
+def test_array_that_precedes_the_acquisition_is_refused(run: epochstore.Run) -> None:
+    first = run.begin_checkpoint(1)
+    with pickle.loads(pickle.dumps(first)) as worker:
+        worker.define("field", 4, "i4")[:] = 1
+        worker.flush()
+        commit = first.start_commit()
+        second = run.begin_checkpoint(2)
+    # On a loaded host, the commit's wait for the worker can time out. The array is refused in either case.
+    with contextlib.suppress(epochstore.ConditionFailedError):
+        commit.wait()
+    run.open_array("incremental/other", create=True)
+    with pytest.raises(epochstore.ConditionFailedError, match="ended attempt"), second:
+        second.define("total", 6, "i4", incremental=True)
+    write_element(run, 2)
+
+
+def test_restart_inherits_no_array_that_the_manifest_lacks(run: epochstore.Run) -> None:
+    with run.begin_checkpoint(1):
+        run.open_array("incremental/total", create=True).write(0, b"foreign")
+    write_element(run.pool.container(run.name), 2)
+    assert run.open_checkpoint(2)["total"][:].tolist() == [0, 0, 2, 0, 0, 0]
