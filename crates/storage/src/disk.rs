@@ -7,7 +7,7 @@
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -309,7 +309,20 @@ impl Disk {
             sleep_until(device.schedule_transfer(0, SYNC_OPERATION_COUNT));
             return Ok(());
         }
-        file.file.sync_data().map_err(convert)
+        file.file.sync_data().map_err(convert)?;
+        self.check_directory_identity()
+    }
+
+    /// Fails if `path` now names another directory than the open one, because the next start would read that one.
+    fn check_directory_identity(&self) -> Result<()> {
+        match (fs::metadata(&self.path), self.directory.metadata()) {
+            (Ok(named), Ok(open)) if (named.dev(), named.ino()) != (open.dev(), open.ino()) => Err(Error::Io(format!(
+                "data directory {} was replaced while in use; only the original has all writes, so restore it to that \
+                 path before the next start",
+                self.path.display()
+            ))),
+            _ => Ok(()),
+        }
     }
 
     fn sync_directory(&self) -> Result<()> {
