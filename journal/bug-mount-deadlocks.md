@@ -13,7 +13,8 @@ an invalidation waits. It repeats a refused read for a populating call without a
 invalidate the inode's own pages, and fails with `ETXTBSY` before its commit if it waits 5 s for another notification. A
 populating call gets the `SIGBUS` of an access; only admitting its pages would discard stores without a signal.
 
-**Limit.** After SIGKILL, a thread that waits for a page still keeps the mount's connection open.
+**Limit.** After SIGKILL, a thread that waits for a page still keeps the mount's connection open. The case
+`mount_survives_kill` attempts that, and has not shown it on Linux 7.3.
 
 **Cost.** Without passthrough, `stat` of a file waits for this host's truncation of it.
 

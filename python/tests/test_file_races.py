@@ -110,13 +110,17 @@ def test_reported_append_failure_prevents_only_renames_of_its_file(run: epochsto
     assert tree.cat_file("target") == b"data"
 
 
-def test_readline_and_a_new_loop_see_confirmed_writes(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("epochstore._open_files._LINE_BUFFER_LIFETIME_SECONDS", 3600)
+def test_readline_and_a_new_loop_see_confirmed_writes(run: epochstore.Run) -> None:
     tree = FileSystem(run)
     tree.pipe_file("file", b"a\n" * 4)
     with tree.open("file") as reader, tree.open("file", "r+b") as writer:
         assert reader.readline() == b"a\n"
-        for line, read_line in [(b"b\n", reader.readline), (b"c\n", lambda: next(iter(reader)))]:
+        read_next_line = iter(reader).__next__
+        for line, read_line in [
+            (b"b\n", reader.readline),
+            (b"c\n", lambda: next(iter(reader))),
+            (b"d\n", read_next_line),
+        ]:
             writer.seek(0)
             writer.write(line * 4)
             writer.flush()

@@ -686,10 +686,11 @@ def test_calls_during_an_outage_end_at_a_signal_or_the_timeout(tmp_path: Path) -
         ("os.read(writer, 4)", signal.SIGALRM, True),
         ("os.read(reader, 4)", signal.SIGALRM, True),
         ("os.fstatvfs(reader)", signal.SIGKILL, True),
-        ("os.write(writer, b'lost')", signal.SIGALRM, True),
+        ("os.write(writer, b'lost')", signal.SIGTERM, True),
         ("os.write(appender, b'lost')", signal.SIGTERM, True),
         ("os.write(appender, b'once')", signal.SIGALRM, False),
         ("os.fstat(reader)", signal.SIGCHLD, False),
+        ("os.write(writer, b'kept')", signal.SIGALRM, False),
     ]
     with start_local_pool(SERVER_COUNT) as local_pool, contextlib.ExitStack() as stack:
         run = epochstore.connect(local_pool.pool_path).container("run", create=True)
@@ -718,6 +719,7 @@ def test_calls_during_an_outage_end_at_a_signal_or_the_timeout(tmp_path: Path) -
                 assert (process.returncode is not None) == is_interrupted, call
         assert [abs(process.wait()) for process in processes] == [signal_number for _, signal_number, _ in cases]
         assert (directory / "6").read_bytes() == b"dataonce"
+        assert (directory / "8").read_bytes() == b"kept"
         (directory / "4").write_bytes(b"later")
         assert (directory / "4").read_bytes() == b"later"
         local_pool.run_command("wait", "--all-up")

@@ -73,13 +73,19 @@ pub(crate) struct WriteCall {
     system_call: SystemCall,
     /// The descriptor's position, if the call starts there. It changes only when the call returns.
     position: Option<u64>,
+    /// How many write calls the thread has completed. `None` if the kernel lacks `CONFIG_TASK_IO_ACCOUNTING`.
+    completed_count: Option<u64>,
 }
 
 impl WriteCall {
-    /// If this call had returned after its requests below `offset`, it would have left that position. Any other position
-    /// is its initial one, or that of a descriptor which has replaced the call's, as with `dup2`.
+    /// Returns whether `later`, which has caused a request at `offset`, is this call rather than a repetition of it.
     pub(crate) fn is_same_call(&self, later: &Self, offset: u64) -> bool {
-        let has_returned = !later.has_other_target && later.position == Some(offset) && self.position != Some(offset);
+        let has_returned = match self.completed_count.zip(later.completed_count) {
+            Some((count, later_count)) => count != later_count,
+            // A return after the requests below `offset` leaves that position. Any other position is the initial one, or
+            // that of a descriptor which has replaced the call's, as with `dup2`.
+            None => !later.has_other_target && later.position == Some(offset) && self.position != Some(offset),
+        };
         self.system_call == later.system_call && !has_returned
     }
 }
@@ -119,7 +125,10 @@ pub(crate) async fn find_write_call(context: &RequestContext, target: INodeNo) -
     let uses_position = matches!(number, libc::SYS_write | libc::SYS_writev)
         || (number == libc::SYS_pwritev2 && offset.count_ones() as usize == 8 * word_bytes);
     let position = parse_field(&information, "pos:").filter(|_| uses_position);
-    Some(WriteCall { thread_id: context.pid() as libc::pid_t, flags, source, has_other_target, system_call, position })
+    let thread_id = context.pid() as libc::pid_t;
+    let counters = poll_process_file(context, &format!("task/{thread_id}/io")).await.unwrap_or_default();
+    let completed_count = parse_field(&counters, "syscw:");
+    Some(WriteCall { thread_id, flags, source, has_other_target, system_call, position, completed_count })
 }
 
 /// Returns `None` if the caller is known to be in another system call.
@@ -296,6 +305,7 @@ mod tests {
             has_other_target: false,
             system_call: SystemCall { number: libc::SYS_write, arguments: [0; 6], word_bytes: 8 },
             position: Some(position),
+            completed_count: None,
         };
         let results = [6, 0, 4096].map(|position| build_call(6).is_same_call(&build_call(position), 4096));
         assert_eq!(results, [true, true, false]);

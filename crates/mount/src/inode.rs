@@ -1,7 +1,7 @@
 //! A node that the kernel references, and the transfers through its descriptors.
 
 use std::collections::HashMap;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -39,6 +39,8 @@ pub(crate) struct Inode {
     pub(crate) destruction_lock: Arc<tokio::sync::RwLock<()>>,
     /// The directory in which it was last found.
     pub(crate) parent: Mutex<Node>,
+    /// The kernel's id of `parent` at that time. With replacement ids, one directory has several.
+    pub(crate) parent_id: Mutex<INodeNo>,
     pub(crate) name: Mutex<OsString>,
     /// The latest attributes, with the time of their read.
     pub(crate) attributes: Mutex<Option<(Instant, FileAttr)>>,
@@ -92,6 +94,7 @@ impl Inode {
             observed_node: Mutex::default(),
             destruction_lock: Arc::default(),
             parent: Node::ROOT.into(),
+            parent_id: INodeNo::ROOT.into(),
             attributes: Mutex::default(),
             name: Mutex::default(),
             notifier,
@@ -109,6 +112,14 @@ impl Inode {
 
     pub(crate) fn get_number(&self) -> INodeNo {
         INodeNo(self.node.get_inode_number())
+    }
+
+    /// Records where the kernel is going to cache this inode. Returns whether it had another parent inode there.
+    pub(crate) fn record_location(&self, parent_id: INodeNo, parent: Node, name: &OsStr) -> bool {
+        *self.parent.lock() = parent;
+        let has_new_parent = std::mem::replace(&mut *self.parent_id.lock(), parent_id) != parent_id;
+        let has_had_name = !std::mem::replace(&mut *self.name.lock(), name.into()).is_empty();
+        has_new_parent && has_had_name
     }
 
     pub(crate) fn is_immutable(&self) -> bool {

@@ -31,7 +31,7 @@ const NON_FATAL_SIGNALS: u64 = build_mask(&[
 ]);
 const PROFILING_SIGNALS: u64 = build_mask(&[libc::SIGPROF, libc::SIGVTALRM]);
 
-/// Whether a program may repeat a call after `EINTR` although the first attempt takes effect.
+/// Whether a call may return `EINTR`, which tells a program that the call has changed nothing and can be repeated.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Repetition {
     Safe,

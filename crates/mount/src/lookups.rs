@@ -7,9 +7,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, Instant};
 
 use epochstore_files::{Node, NodeKind};
-use fuser::Errno;
-use fuser::FileAttr;
 use fuser::asynchronous::{RequestContext, Result};
+use fuser::{Errno, FileAttr, INodeNo};
 use parking_lot::Mutex;
 
 use crate::caller::{RenameCall, find_rename_call};
@@ -79,9 +78,10 @@ impl MountState {
     pub(crate) async fn look_up_name(
         &self,
         context: &RequestContext,
-        parent: Node,
+        parent_id: INodeNo,
         name: &OsStr,
     ) -> Result<(FileAttr, InodeReference<'_>)> {
+        let parent = self.get_node(parent_id)?;
         let last_lookups = &self.lookup_history.last_lookups;
         let mut previous = last_lookups.lock().remove(&context.pid());
         let rename_call = if self.is_snapshot() { None } else { find_rename_call(context, &self.blocking_calls).await };
@@ -106,9 +106,8 @@ impl MountState {
             }
             let reference = self.add_reference(node)?;
             let inode = &reference.inode;
-            let has_new_parent = std::mem::replace(&mut *inode.parent.lock(), parent) != parent;
-            let has_had_name = !std::mem::replace(&mut *inode.name.lock(), name.into()).is_empty();
-            if has_new_parent && has_had_name && final_names.is_some_and(|names| names.contains(&name)) {
+            let has_new_parent = inode.record_location(parent_id, parent, name);
+            if has_new_parent && final_names.is_some_and(|names| names.contains(&name)) {
                 // During a rename's final lookups the kernel cannot move its cached name of a directory, and would fail.
                 self.replace_directory_id(node);
             }

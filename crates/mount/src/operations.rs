@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 
 use crate::caller::{find_write_call, is_truncation_call};
 use crate::inode::Inode;
-use crate::interrupts::{Repetition, run_query, wait_for_interruption};
+use crate::interrupts::{Repetition, run_cancellable, run_query, wait_for_interruption};
 use crate::lookups::LOOKUP_ATTEMPT_COUNT_MAX;
 use crate::permissions::clear_set_id_bits;
 use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, print_error, report_error};
@@ -51,12 +51,12 @@ impl Operations {
     async fn create_node(
         &self,
         context: &RequestContext,
-        (parent, name): (INodeNo, &OsStr),
+        (parent_id, name): (INodeNo, &OsStr),
         new_node: NewNode,
         creator: Creator,
         flags: Option<OpenFlags>,
     ) -> Result<(EntryResponse, Option<OpenResponse>)> {
-        let (parent, name_bytes) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
+        let (parent, name_bytes) = (self.state.get_node(parent_id)?, name.as_bytes().to_vec());
         let create = |state: Arc<MountState>| async move {
             let result = state.file_system.create_observed_node(parent, &name_bytes, new_node, creator).await;
             state.invalidate_attributes(parent);
@@ -68,7 +68,7 @@ impl Operations {
         let build_reply = async {
             let (reference, file_system) = (self.state.add_reference(observed.metadata.node)?, &self.state.file_system);
             let inode = reference.inode.clone();
-            (*inode.parent.lock(), *inode.name.lock()) = (parent, name.into());
+            inode.record_location(parent_id, parent, name);
             let attributes = self.state.record_observation(&inode, observed.clone());
             let attributes = self.state.prepare_attributes(&inode, read_time, attributes).await?;
             let descriptor = match flags {
@@ -114,22 +114,24 @@ impl Operations {
         name: &OsStr,
         flags: OpenFlags,
     ) -> Result<(EntryResponse, OpenResponse)> {
-        let (mut attributes, reference) =
-            run_query(context, self.state.look_up_name(context, self.state.get_node(parent)?, name)).await?;
+        let (mut attributes, reference) = run_query(context, self.state.look_up_name(context, parent, name)).await?;
         let inode = reference.inode.clone();
         if let Some(credentials) = self.state.read_credentials(context).await {
             credentials.check_open(&attributes, flags)?;
         }
-        if flags.0 & libc::O_TRUNC != 0 && attributes.size > 0 {
+        let is_truncation = flags.0 & libc::O_TRUNC != 0 && attributes.size > 0;
+        let repetition = if is_truncation { Repetition::Unsafe } else { Repetition::Safe };
+        if is_truncation {
             let node = inode.node;
             let truncate = |state: Arc<MountState>| async move {
                 state.file_system.update_mode(node, clear_set_id_bits).await.map_err(report_error)?;
                 state.truncate_file(node, 0).await
             };
-            self.state.run_change(context, Repetition::Safe, truncate).await?;
-            attributes = run_query(context, self.state.read_attributes(&inode)).await?;
+            self.state.run_change(context, repetition, truncate).await?;
+            attributes = run_cancellable(context, repetition, self.state.read_attributes(&inode)).await?;
         }
-        let descriptor = run_query(context, self.open_inode(context, &inode, flags, || false)).await?;
+        let descriptor =
+            run_cancellable(context, repetition, self.open_inode(context, &inode, flags, || false)).await?;
         Ok((build_entry(attributes, reference), descriptor))
     }
 
@@ -234,8 +236,7 @@ impl AsyncFilesystem for Operations {
             let reference = self.state.add_reference(inode.node)?;
             return Ok(build_entry(run_query(context, self.state.read_attributes(&inode)).await?, reference));
         }
-        let (attributes, reference) =
-            run_query(context, self.state.look_up_name(context, self.state.get_node(parent)?, name)).await?;
+        let (attributes, reference) = run_query(context, self.state.look_up_name(context, parent, name)).await?;
         Ok(build_entry(attributes, reference))
     }
 
@@ -286,7 +287,8 @@ impl AsyncFilesystem for Operations {
         // For a write, truncation or `chown`, the kernel sends its cached mode without the set-ID bits. Storing that
         // would undo another host's `chmod`.
         let clears_set_id_bits = match changes.mode.map(|mode| mode.bits()) {
-            None => false,
+            // The cached mode may lack bits that another host has set.
+            None => size.is_some() && context.uid() != Some(0),
             Some(mode) => {
                 size.is_some()
                     || changes.uid.or(changes.gid).is_some()
@@ -337,7 +339,8 @@ impl AsyncFilesystem for Operations {
             let (read_time, updated) = (Instant::now(), state.fetch_attributes(&inode).await?);
             Ok((read_time, updated, inode, early_guard))
         };
-        let (read_time, updated, inode, early_guard) = self.state.run_change(context, Repetition::Safe, change).await?;
+        let (read_time, updated, inode, early_guard) =
+            self.state.run_change(context, Repetition::Unsafe, change).await?;
         let guard = match early_guard {
             Some(guard) => guard,
             None => inode.lock_notifications().await,
@@ -412,7 +415,7 @@ impl AsyncFilesystem for Operations {
         context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
-        new_parent: INodeNo,
+        new_parent_id: INodeNo,
         new_name: &OsStr,
         flags: RenameFlags,
         _: Option<Owner>,
@@ -421,7 +424,7 @@ impl AsyncFilesystem for Operations {
             return Err(Errno::EINVAL);
         }
         let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
-        let new_parent = self.state.get_node(new_parent)?;
+        let new_parent = self.state.get_node(new_parent_id)?;
         let kernel_target = self.state.lookup_history.take_target(context, new_parent, new_name);
         let new_name = new_name.as_bytes().to_vec();
         let file_system = self.state.restrict_file_system(context).await;
@@ -444,7 +447,7 @@ impl AsyncFilesystem for Operations {
                 && let Ok(node) = state.file_system.look_up_entry(new_parent, &new_name).await
                 && let Ok(inode) = state.get_inode(INodeNo(node.get_inode_number()))
             {
-                (*inode.parent.lock(), *inode.name.lock()) = (new_parent, OsStr::from_bytes(&new_name).into());
+                inode.record_location(new_parent_id, new_parent, OsStr::from_bytes(&new_name));
             }
             Ok(())
         };

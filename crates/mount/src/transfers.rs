@@ -119,12 +119,11 @@ impl MountState {
         clears_set_id_bits: bool,
     ) -> Result<()> {
         inode.begin_size_increase(offset + data.len() as u64)?;
-        let repetition = if target == WriteTarget::Offset { Repetition::Safe } else { Repetition::Unsafe };
         let write = |state: Arc<Self>| {
             let inode = inode.clone();
             async move { inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await }
         };
-        let Err(size) = self.run_change(context, repetition, write).await? else {
+        let Err(size) = self.run_change(context, Repetition::Unsafe, write).await? else {
             return Ok(());
         };
         print_error(format_args!(
