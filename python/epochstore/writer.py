@@ -146,10 +146,7 @@ class _LocalWriter:
         self.has_ended = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
-        if not is_owner:
-            token = object()
-            first_token = _first_writer_tokens.setdefault((self.process_id, native.export_handle()), token)
-            native.configure_copy(is_process_shared=first_token is not token)
+        native.join_process()
 
     @property
     def is_synchronous(self) -> bool:
@@ -242,8 +239,6 @@ class _LocalWriter:
 
 # A WeakSet cannot be iterated while another thread adds to it.
 _local_writers: set[weakref.ref[_LocalWriter]] = set()
-# Identifies a process's first copy of an attempt, by process id and exported handle.
-_first_writer_tokens: dict[tuple[int, bytes], object] = {}
 
 
 def _flush_before_fork() -> None:

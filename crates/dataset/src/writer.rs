@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -144,10 +144,11 @@ impl CheckpointWriter {
         self.shared.output.is_flush_final.store(true, Ordering::SeqCst);
     }
 
-    /// Tells the commit whether this process has an earlier handle of the attempt, so that this one may hide a missing process
-    /// in the writer count. Call it before the first flush.
-    pub fn set_process_shared(&self, is_shared: bool) {
-        self.shared.output.is_process_shared.store(is_shared, Ordering::SeqCst);
+    /// Makes the handles that share `is_counted` one process, so that none hides a missing process in the writer count.
+    /// Call it before the first flush.
+    pub fn join_process(&self, is_counted: Arc<AtomicBool>) {
+        is_counted.fetch_or(!self.is_attached(), Ordering::SeqCst);
+        *self.shared.output.is_process_counted.lock() = is_counted;
     }
 
     /// Returns whether this handle joined an attempt that another one began.

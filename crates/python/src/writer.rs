@@ -1,7 +1,9 @@
 //! Checkpoints that are being written, and their variables.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use epochstore_client::{Bytes, Result};
 use epochstore_dataset::{CheckpointWriter, VariableWriter};
@@ -63,9 +65,13 @@ impl NativeWriter {
         self.0.export_handle().encode()
     }
 
-    fn configure_copy(&self, is_process_shared: bool) {
+    fn join_process(&self) {
+        /// By process id and exported handle. It is locked only with the GIL, so no fork inherits the lock.
+        static COUNTED_FLAGS: Mutex<BTreeMap<AttemptKey, Arc<AtomicBool>>> = Mutex::new(BTreeMap::new());
+        type AttemptKey = (u32, Vec<u8>);
         self.0.mark_flushes_final();
-        self.0.set_process_shared(is_process_shared);
+        let mut flags = COUNTED_FLAGS.lock().unwrap_or_else(PoisonError::into_inner);
+        self.0.join_process(flags.entry((std::process::id(), self.export_handle())).or_default().clone());
     }
 
     fn set_writer_count(&self, py: Python<'_>, writer_count: NonZeroU32) -> PyResult<()> {

@@ -54,8 +54,8 @@ pub(crate) struct Output {
     unclosed_stream: parking_lot::Mutex<Option<Stream>>,
     /// Whether a flush outside a block means that the handle has finished its puts.
     pub(crate) is_flush_final: AtomicBool,
-    /// Whether the process has an earlier handle of the attempt.
-    pub(crate) is_process_shared: AtomicBool,
+    /// Whether any handle of this process has been counted as a writer of the attempt.
+    pub(crate) is_process_counted: parking_lot::Mutex<Arc<AtomicBool>>,
     /// The pieces of all streams so far. It changes only under the lock of `stream`.
     pieces: Arc<parking_lot::Mutex<PieceLog>>,
     /// A call holds the lock until all its parts are queued, so that a flush sees all of them or none.
@@ -103,7 +103,7 @@ impl Output {
             block_stream,
             unclosed_stream: Default::default(),
             is_flush_final: is_owner.into(),
-            is_process_shared: false.into(),
+            is_process_counted: Default::default(),
             pieces: Arc::default(),
             stream,
         })
@@ -243,7 +243,8 @@ impl Output {
 
     /// Returns the states of this handle to store beside the record of `stream`, and remembers where they are.
     fn add_handle_states(&self, stream: &Stream, counts_writer: bool) -> Vec<WriterState> {
-        let is_shared = counts_writer && self.has_writer_count && self.is_process_shared.load(Ordering::SeqCst);
+        let is_shared =
+            counts_writer && self.has_writer_count && self.is_process_counted.lock().swap(true, Ordering::SeqCst);
         let mut states = Vec::from_iter(is_shared.then_some(WriterState::SharedProcess));
         for (state, is_needed, location) in [
             (WriterState::InBlock, self.is_in_block(), &self.block_stream),
