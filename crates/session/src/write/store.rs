@@ -9,7 +9,7 @@ use bytes::Bytes;
 use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, PARITY_FRAGMENT_COUNT, Redundancy, Request,
-    Response, Result, StripeScope, StripeShape, sum_stored_bytes,
+    Response, Result, Role, StripeScope, StripeShape, sum_stored_bytes,
 };
 use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
 use epochstore_transport::Reply;
@@ -116,6 +116,8 @@ impl Session {
         let write_bytes = match admission {
             // The commit may be applied, and so count towards the quota already.
             Admission::Repair => 0,
+            // A server rewrites stripes that the quota already counts.
+            Admission::Queued(_) if self.get_credential().claims.role == Role::Server => 0,
             Admission::Queued(_) => {
                 let placement = self.get_placement();
                 let choose_shape = |stripe: &PendingStripe| {
