@@ -6,13 +6,12 @@
 
 **Cause.** The first two were marked down, and nothing proved that the next two had no old disks.
 
-**Fix.** A current voter records SIGTERM or SIGINT in its [run marker](bug-flush-lost-in-restore.md), and its next registration clears that.
-A majority of voters with such a marker, none of them a copy, has forgotten nothing, so Raft's own rule applies.
+**Tried and undone.** A voter recorded SIGTERM in its [run marker](bug-flush-lost-in-restore.md), and a majority with such markers counted as
+current. But every disk that is detached after a clean stop keeps that marker. Another tester booted one server from its former disk, and the pool
+lost an acknowledged container. That is worse than a refused start.
 
-**Rejected.** Not marking a stopped server down delays every failover of a rolling restart.
+**Why it stays open.** After a sequential stop, the four disks equal bit for bit those of a pool whose last three servers ran again, and of
+which two returned with their earlier disks. Any rule that starts the first pool loses data silently in the second. So the operator decides, with
+`pool recover --accept-loss`. Not marking a stopped server down was rejected, because it delays every failover of a rolling restart.
 
-**Cost and limits.** Two syncs at a voter's stop. After a sequence of crashes the last three are still needed. A rollback of block devices
-to images of cleanly stopped servers keeps the marker. Two such voters, with two that were down and without the fifth, were refused and now
-serve their old state. Their disks equal those after a sequential stop bit for bit, so no rule can separate the two, and only the stop is within the failure model.
-
-**Tests.** The case `sequential_stop_needs_last_server`. `old_voters_lose_container` and `nodes: old_state::` check the refusals that remain.
+**Tests.** `one_old_disk_passes_as_clean_stop`. `sequential_stop_needs_last_server` is expected to fail.

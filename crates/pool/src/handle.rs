@@ -19,7 +19,7 @@ use crate::directory::{NodeDirectory, read_move_count};
 use crate::node::Node;
 use crate::raft::{LOG_FILE_NAME, Voter};
 use crate::speed::{SpeedSource, monitor_speed};
-use crate::{Caller, DirectoryHistory, StoredData, forwarding, registration, run_marker};
+use crate::{Caller, DirectoryHistory, StoredData, forwarding, registration};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
 /// Each hung device can keep three.
@@ -27,8 +27,6 @@ const BLOCKING_THREAD_COUNT_MAX: usize = 64;
 const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
 /// How long a stopping node waits for a file write.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a hung device can delay a clean stop.
-const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The parameters of a [`PoolNode`].
 pub struct PoolNodeOptions {
@@ -262,19 +260,6 @@ impl PoolNode {
     /// Waits until the device of `directory` has failed a write. The caller must then move the files, or exit.
     pub async fn wait_for_device_failure(&self, directory: &Path) -> Error {
         self.node.directory.wait_for_device_failure(directory).await
-    }
-
-    /// Records that the process is about to exit on request, which lets the next start of the pool do with fewer voters.
-    pub async fn record_clean_stop(&self) {
-        if self.node.view.get_instance().is_some()
-            && self.node.voter.get_voter().is_some_and(|voter| voter.is_current())
-        {
-            let store = self.run_task(|node| async move {
-                run_marker::store_marker(&node, true).await;
-                Ok(())
-            });
-            let _ = tokio::time::timeout(STOP_RECORD_TIMEOUT, store).await;
-        }
     }
 
     /// Waits for an error after which the process must exit.

@@ -50,8 +50,6 @@ pub(crate) struct Node {
     pub stored_origin: tokio::sync::Mutex<Option<Origin>>,
     /// That of the files at the start of this process.
     pub initial_provenance: FileProvenance,
-    /// Held while the run marker is replaced.
-    pub marker_lock: tokio::sync::Mutex<()>,
     /// The last peer that announced a newer map or catalog.
     pub newer_peer: watch::Sender<(String, Versions)>,
     pub relay: Relay,
@@ -79,7 +77,6 @@ impl Node {
             voter: VoterSlot::default(),
             stored_origin: tokio::sync::Mutex::default(),
             initial_provenance: read_provenance(&options.directory),
-            marker_lock: tokio::sync::Mutex::default(),
             newer_peer: watch::Sender::default(),
             relay: Relay::default(),
             map_fetches: Coalescer::default(),

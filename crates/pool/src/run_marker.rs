@@ -1,4 +1,4 @@
-//! Tells a start whether the node's files are a copy, or those that the previous process left at a clean stop.
+//! Tells a start whether the node's files are a copy.
 //!
 //! The contents of a restored backup equal those after a plain restart. So each process creates a new marker file that
 //! contains its own creation time, which no copy of a file retains. A copy of a whole block device is not detected.
@@ -23,8 +23,6 @@ pub(crate) enum FileProvenance {
     #[default]
     Unknown,
     Copied,
-    /// They are no copy, and the last process that registered with them has stopped cleanly as a current voter.
-    CleanStop,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -44,7 +42,6 @@ impl From<Metadata> for FileIdentity {
 #[derive(Serialize, Deserialize)]
 struct RunMarker {
     file: FileIdentity,
-    has_stopped: bool,
 }
 
 pub(crate) fn read_provenance(directory: &Path) -> FileProvenance {
@@ -52,7 +49,6 @@ pub(crate) fn read_provenance(directory: &Path) -> FileProvenance {
     let marker = read_records::<RunMarker>(&path).unwrap_or_default().pop();
     match marker.zip(fs::metadata(&path).ok().map(FileIdentity::from)) {
         Some((marker, file)) if marker.file != file => FileProvenance::Copied,
-        Some((marker, _)) if marker.has_stopped => FileProvenance::CleanStop,
         _ => FileProvenance::Unknown,
     }
 }
@@ -62,7 +58,7 @@ pub(crate) async fn maintain_marker(node: &Node) -> Result<()> {
     let mut locations = node.directory.location.subscribe();
     loop {
         let store = async {
-            store_marker(node, false).await;
+            store_marker(node).await;
             std::future::pending().await
         };
         tokio::select! {
@@ -73,20 +69,19 @@ pub(crate) async fn maintain_marker(node: &Node) -> Result<()> {
 }
 
 /// After a failure the directory has no marker, which proves nothing.
-pub(crate) async fn store_marker(node: &Node, has_stopped: bool) {
-    let _exclusive = node.marker_lock.lock().await;
-    let write = move |path: &Path| write_marker(path, has_stopped).inspect_err(|_| _ = remove_file(path));
+async fn store_marker(node: &Node) {
+    let write = move |path: &Path| write_marker(path).inspect_err(|_| _ = remove_file(path));
     if let Err(error) = run_in_background(&node.directory.get_path().join(MARKER_FILE_NAME), write).await {
         tracing::warn!(%error, "cannot store the run marker");
     }
 }
 
 /// The file is always a new one, so that an earlier marker that is restored in place does not match it.
-fn write_marker(path: &Path, has_stopped: bool) -> io::Result<()> {
+fn write_marker(path: &Path) -> io::Result<()> {
     let new_path = get_spare_path(path);
     remove_file(&new_path)?;
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&new_path)?;
-    file.write_all(&encode_file(&RunMarker { file: file.metadata()?.into(), has_stopped }))?;
+    file.write_all(&encode_file(&RunMarker { file: file.metadata()?.into() }))?;
     file.sync_all()?;
     fs::rename(&new_path, path)?;
     sync_parent(path)

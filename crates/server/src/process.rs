@@ -161,14 +161,12 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         Ok(devices.delete_duplicates().await)
     };
     tokio::select! {
-        Err(error) = start_data_plane => return Err(error),
-        error = devices.monitor_health(&node) => return Err(error.into()),
+        Err(error) = start_data_plane => Err(error),
+        error = devices.monitor_health(&node) => Err(error.into()),
         never = devices.move_pool_files(&node, pool_device_index) => match never {},
         never = devices.monitor_space() => match never {},
-        error = node.wait_for_failure() => return Err(error.into()),
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        error = node.wait_for_failure() => Err(error.into()),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
     }
-    node.record_clean_stop().await;
-    Ok(())
 }

@@ -128,14 +128,12 @@ fn is_unmarked(id: VoterId, membership: &Membership, newest: &Publication) -> bo
 /// Returns whether the `answers` of a majority include a log with every acknowledged change.
 ///
 /// Three unmarked voters do even if two disks are old. With one marked voter, two must suffice if the other two are
-/// silent, because a pool must start after a power loss from which two servers never return. A majority
-/// that has stopped cleanly has no old disk, and so has every committed entry.
+/// silent, because a pool must start after a power loss from which two servers never return.
 fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publication) -> bool {
     let is_counted = |id| answers.contains_key(&id) && is_unmarked(id, membership, newest);
     let marked_count = membership.voter_ids().filter(|&id| !is_unmarked(id, membership, newest)).count();
     marked_count <= 1
         || is_quorum(membership, is_counted)
-        || has_quorum_with(FileProvenance::CleanStop, membership, answers)
         || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
 }
 
@@ -228,10 +226,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
                 *voter.wait_cause.lock() = None;
                 let vote =
                     statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });
-                let is_restored = has_quorum_with(FileProvenance::Copied, &membership, &answers)
-                    && statuses().all(|status| {
-                        status.provenance == FileProvenance::Copied || status.last_log_id < longest.last_log_id
-                    });
+                let is_restored = has_quorum_with(FileProvenance::Copied, &membership, &answers);
                 return Ok(Comparison { vote, last_log_id: longest.last_log_id, is_restored });
             }
         };

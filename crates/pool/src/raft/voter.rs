@@ -311,10 +311,6 @@ impl Voter {
         self.store.get_last_log_id() >= *self.required_log.lock()
     }
 
-    pub fn is_current(&self) -> bool {
-        self.raft.get().is_some() && self.has_required_log()
-    }
-
     pub(super) fn get_status(&self) -> VoterStatus {
         VoterStatus {
             vote: self.store.get_vote(),
