@@ -53,6 +53,15 @@ def _serialize_calls(method: MethodT) -> MethodT:
     return cast(MethodT, call_method)
 
 
+def _choose_staged_path(path: str) -> str:
+    """Return a new path in the shard of `path`, so that a later replacement contends in only one group."""
+    directory, name = posixpath.split(path)
+    while True:
+        staged_name = f".staged-{uuid.uuid4().hex}"
+        if _native.FileSystem.is_same_shard(os.fsencode(name), os.fsencode(staged_name)):
+            return posixpath.join(directory, staged_name)
+
+
 class File(io.RawIOBase):
     """An open binary file. Writes are queued; `flush` and `close` make them durable, and raise any earlier failure."""
 
@@ -366,7 +375,7 @@ class StagedFile(File):
         if kind not in (None, "file"):
             error_number = errno.EISDIR if kind == "directory" else errno.ELOOP
             raise OSError(error_number, os.strerror(error_number), path)
-        super().__init__(file_system, posixpath.join(posixpath.dirname(path), f".staged-{uuid.uuid4().hex}"), mode)
+        super().__init__(file_system, _choose_staged_path(path), mode)
         self._target_path = path
         if kind is not None:
             with contextlib.suppress(FileNotFoundError):

@@ -125,3 +125,10 @@ def test_readline_and_a_new_loop_see_confirmed_writes(run: epochstore.Run) -> No
             writer.write(line * 4)
             writer.flush()
             assert read_line() == line
+
+
+def test_staged_file_is_in_the_shard_of_its_target(run: epochstore.Run) -> None:
+    tree = FileSystem(run)
+    for name in "abcdefgh":
+        with tree.transaction, tree.open(name, "wb") as file:
+            assert epochstore._native.FileSystem.is_same_shard(name.encode(), file.path.rpartition("/")[2].encode())

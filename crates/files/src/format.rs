@@ -178,6 +178,11 @@ impl Shard {
     }
 }
 
+/// Returns whether a directory stores both names in one shard. A rename between them leaves the node's record there.
+pub fn is_same_shard(name: &[u8], other_name: &[u8]) -> bool {
+    Node::ROOT.locate_name(name) == Node::ROOT.locate_name(other_name)
+}
+
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     encode_into(value, vec![FORMAT_VERSION])
 }

@@ -150,6 +150,11 @@ impl NativeFileSystem {
         run_file_call(py, self.0.rename_path(source, target))
     }
 
+    #[staticmethod]
+    fn is_same_shard(name: &[u8], other_name: &[u8]) -> bool {
+        epochstore_files::is_same_shard(name, other_name)
+    }
+
     /// Renames an entry of `directory` atomically. Fails if `target_name` exists.
     fn rename_exclusively(
         &self,
