@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use epochstore_pool::{PoolNode, PoolNodeOptions};
 use epochstore_protocol::{
     Claims, ContainerOptions, ContainerRecord, CredentialId, Error, NewServer, PoolMap, PoolReply, PoolRequest,
-    Request, Response, Result, ServerInstance, ServerState, ServiceStatus,
+    Request, Response, Result, ServerInstance, ServerState, ServerStatus, ServiceStatus,
 };
 use epochstore_transport::{Credential, Responder, Service, bind_listener, serve};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::task::{JoinHandle, JoinSet};
@@ -36,10 +37,32 @@ struct PeerService {
     handlers: Mutex<JoinSet<()>>,
 }
 
+impl PeerService {
+    /// Returns what a server answers while it serves no group.
+    fn build_status(&self) -> Result<ServerStatus> {
+        let registration = tokio::task::unconstrained(self.node.wait_for_registration()).now_or_never();
+        Ok(ServerStatus {
+            instance: registration.ok_or_else(|| Error::Unavailable("this server has not registered".into()))??,
+            metrics_address: String::new(),
+            map_version: self.node.watch_map().borrow().as_ref().map(|map| map.version).unwrap_or_default(),
+            storage: Default::default(),
+            target_spaces: Vec::new(),
+            devices: Vec::new(),
+            inventory_report_age: None,
+            index_memory_bytes: 0,
+            index_memory_limit_bytes: 0,
+            clock_offset_seconds: 0,
+            slow_evidence: None,
+            maintenance: Default::default(),
+            groups: Vec::new(),
+        })
+    }
+}
+
 impl Service for PeerService {
     async fn handle_request(&self, _: &Claims, request: Request, _: &[u8], responder: Responder) {
         if matches!(request, Request::GetStatus) {
-            return responder.send(Err(epochstore_protocol::Error::Unavailable("this server has no groups".into())));
+            return responder.send(self.build_status().map(|status| Response::Status(Box::new(status))));
         }
         let Request::PoolPeer(message) = request else { panic!("a pool node sent {request:?}") };
         while self.faults.is_ignoring_requests.load(Ordering::Relaxed) {
