@@ -1,15 +1,18 @@
 //! Finds the changes that a surviving log lacks in the index replicas, which outlive a server's `pool/` directory.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_protocol::{
-    CatalogVersion, ContainerId, GroupConfiguration, GroupId, MapVersion, ReplicaSummary, Result,
+    CatalogVersion, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, ReplicaSummary, Result,
+    ServerId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::state_machine::replay_log;
 use crate::node::Node;
+
+pub(super) type ReplicasByServer = BTreeMap<ServerId, Vec<ReplicaSummary>>;
 
 /// What one server stores.
 #[derive(Serialize, Deserialize)]
@@ -87,18 +90,103 @@ impl LogSummary {
         };
         replicas.iter().find(has_served).map(|replica| replica.group)
     }
+
+    /// Returns the configuration from which each group continues after an accepted loss.
+    pub fn choose_configurations(&self, replicas: &ReplicasByServer) -> BTreeMap<GroupId, GroupConfiguration> {
+        let mut replicas_by_group = BTreeMap::<GroupId, Vec<_>>::new();
+        for (&server, replicas) in replicas {
+            replicas
+                .iter()
+                .for_each(|replica| replicas_by_group.entry(replica.group).or_default().push((server, replica)));
+        }
+        let choices = replicas_by_group.into_iter().filter_map(|(group, replicas)| {
+            let recorded_id = self.configurations.get(usize::from(group.0))?.id;
+            Some((group, choose_configuration(recorded_id, &replicas)?))
+        });
+        choices.collect()
+    }
 }
 
-pub(super) fn find_longest_logs<'a>(
+fn find_longest_logs<'a>(
     replicas: impl IntoIterator<Item = &'a ReplicaSummary>,
 ) -> BTreeMap<GroupId, &'a ReplicaSummary> {
     let mut replicas = Vec::from_iter(replicas);
-    let mut copy_counts = BTreeMap::new();
-    replicas.iter().for_each(|replica| *copy_counts.entry((replica.group, replica.configuration.id)).or_insert(0) += 1);
-    // A failover adopts a configuration only if it has two logs.
-    replicas.sort_by_key(|replica| {
-        let id = replica.configuration.id;
-        (replica.log_position, copy_counts[&(replica.group, id)] > 1, id)
-    });
+    replicas.sort_by_key(|replica| replica.log_position);
     replicas.into_iter().map(|replica| (replica.group, replica)).collect()
+}
+
+/// Returns the configuration of the longest among one group's `replicas` that was not superseded.
+///
+/// A superseded log can be the longest, because it can end with uncommitted records. A higher id alone does not supersede
+/// it, because a failover that guessed the wrong predecessor leaves an old log under a new id. But a server keeps its
+/// replica until it has the committed records under a successor.
+fn choose_configuration(
+    recorded_id: ConfigurationId,
+    replicas: &[(ServerId, &ReplicaSummary)],
+) -> Option<GroupConfiguration> {
+    let mut holders = BTreeMap::<ConfigurationId, BTreeSet<ServerId>>::new();
+    for (server, replica) in replicas {
+        holders.entry(replica.configuration.id).or_default().insert(*server);
+    }
+    // A failover adopts a configuration only if it has two logs.
+    let is_adoptable = |id| holders[&id].len() > 1;
+    let is_superseded = |GroupConfiguration { id, replicas: members }: &GroupConfiguration| {
+        let has_only_successor = |server| {
+            !holders[id].contains(&server)
+                && holders
+                    .iter()
+                    .any(|(other, servers)| other > id && is_adoptable(*other) && servers.contains(&server))
+        };
+        // A minority may have got new disks, and then the log of a wrong guess.
+        members.iter().filter(|member| has_only_successor(member.server)).count() >= holders[id].len()
+    };
+    let chosen = replicas.iter().map(|(_, replica)| replica).max_by_key(|replica| {
+        let id = replica.configuration.id;
+        (id >= recorded_id, !is_superseded(&replica.configuration), replica.log_position, is_adoptable(id), id)
+    });
+    chosen.map(|replica| replica.configuration.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use epochstore_protocol::{Incarnation, ServerInstance};
+
+    use super::*;
+
+    fn make_configuration(attempt: u32, members: Range<u32>) -> GroupConfiguration {
+        let replicas = members.map(|index| ServerInstance { server: ServerId(index), incarnation: Incarnation(1) });
+        GroupConfiguration { id: ConfigurationId { map_version: MapVersion(1), attempt }, replicas: replicas.collect() }
+    }
+
+    #[test]
+    fn a_longer_log_is_chosen_unless_it_was_superseded() {
+        // Configuration 1 has servers 0 to 3, and a longer log than configuration 2.
+        for (recorded_attempt, old_holders, new_holders, expected_attempt) in [
+            (2, 0..3, 4..8, 2),
+            (1, 0..2, 2..6, 2),
+            (0, 0..1, 1..5, 2),
+            (1, 0..4, 2..6, 1),
+            (1, 0..3, 3..7, 1),
+            (2, 0..4, 0..0, 1),
+        ] {
+            let mut replicas = ReplicasByServer::new();
+            for (configuration, holders, log_position) in [
+                (make_configuration(1, 0..4), old_holders, 90),
+                (make_configuration(2, new_holders.clone()), new_holders, 50),
+            ] {
+                let replica =
+                    ReplicaSummary { group: GroupId(0), configuration, log_position, last_container: ContainerId(1) };
+                holders.for_each(|index| replicas.entry(ServerId(index)).or_default().push(replica.clone()));
+            }
+            let log = LogSummary {
+                catalog_version: CatalogVersion::default(),
+                last_container: ContainerId(1),
+                map_version: MapVersion(1),
+                configurations: vec![make_configuration(recorded_attempt, 0..0)],
+            };
+            assert_eq!(log.choose_configurations(&replicas)[&GroupId(0)].id.attempt, expected_attempt, "{replicas:?}");
+        }
+    }
 }

@@ -12,7 +12,7 @@ use epochstore_protocol::{Error, PoolMap, ReplicaSummary, Result, ServerEntry, S
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::loss_evidence::{LogSummary, ReplicaBounds, StoredState, find_longest_logs};
+use super::loss_evidence::{LogSummary, ReplicaBounds, ReplicasByServer, StoredState};
 use super::recovery::VoterStatus;
 use super::survey::{SURVEY_COUNT_MAX, Survey};
 use super::{LogId, Voter, VoterHost, VoterId, is_quorum};
@@ -98,17 +98,18 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let is_newer =
         newest.origin.catalog_entry > Some(last_log_id) || newest.get_versions().catalog > log.catalog_version;
     log.last_container = log.last_container.max(newest.catalog.get_catalog().last_container);
-    let reconstruction = match describe_loss(&surveys, last_log_id, &log, &replicas) {
-        None => None,
-        Some(_) if is_loss_accepted => Some(plan_reconstruction(&surveys, newest_map, &replicas)?),
-        Some(change) => {
-            return Err(refuse_recovery(format!(
-                "the longest surviving log, on {}, is older than {change}; restore a newer voter, or give up the \
+    let reconstruction =
+        match describe_loss(&surveys, last_log_id, &log, &Vec::from_iter(replicas.values().flatten().cloned())) {
+            None => None,
+            Some(_) if is_loss_accepted => Some(plan_reconstruction(&surveys, newest_map, &log, &replicas)?),
+            Some(change) => {
+                return Err(refuse_recovery(format!(
+                    "the longest surviving log, on {}, is older than {change}; restore a newer voter, or give up the \
                  changes that only the lost voters recorded with --accept-loss",
-                host.address
-            )));
-        }
-    };
+                    host.address
+                )));
+            }
+        };
     let votes = iter_voters(&surveys).filter_map(|(.., status)| Some(status.vote?.leader_id.term));
     let entries = surveys.iter().filter_map(|(_, survey)| Some(survey.origin.get_last_entry()?.leader_id.term));
     let term = votes.chain(entries).fold(last_log_id.leader_id.term, u64::max).saturating_add(TERM_STEP);
@@ -186,12 +187,12 @@ async fn fetch_stored_states(
     node: &Node,
     surveys: &Surveys,
     survivor: &VoterHost,
-) -> Result<(LogSummary, Vec<ReplicaSummary>)> {
-    let (mut log, mut replicas) = (None, Vec::new());
+) -> Result<(LogSummary, ReplicasByServer)> {
+    let (mut log, mut replicas) = (None, ReplicasByServer::new());
     for (host, _) in surveys {
         let request = PeerRequest::DescribeStoredState;
         let state: StoredState = call_peer(&node.create_connector(), &host.address, &request, STEP_TIMEOUT).await?;
-        replicas.extend(state.replicas);
+        replicas.insert(host.server, state.replicas);
         log = log.or(state.log.filter(|_| host == survivor));
     }
     let log =
@@ -228,17 +229,21 @@ fn describe_loss(
     log.find_unrecorded_failover(replicas).map(|group| format!("the last failover of group {group}"))
 }
 
-fn plan_reconstruction(surveys: &Surveys, map: Arc<PoolMap>, replicas: &[ReplicaSummary]) -> Result<Reconstruction> {
+fn plan_reconstruction(
+    surveys: &Surveys,
+    map: Arc<PoolMap>,
+    log: &LogSummary,
+    replicas: &ReplicasByServer,
+) -> Result<Reconstruction> {
     let running = surveys.iter().filter(|(_, survey)| survey.is_registered).map(|(host, _)| host.address.as_str());
     let running = Vec::from_iter(running).join(",");
     if !running.is_empty() {
         return Err(refuse_recovery(format!("servers {running} still use the lost state; restart them first")));
     }
-    let longest_logs = find_longest_logs(replicas).into_iter();
     Ok(Reconstruction {
         map,
-        configurations: longest_logs.map(|(group, replica)| (group, replica.configuration.clone())).collect(),
-        last_container: replicas.iter().map(|replica| replica.last_container).max().unwrap_or_default(),
+        configurations: log.choose_configurations(replicas),
+        last_container: replicas.values().flatten().map(|replica| replica.last_container).max().unwrap_or_default(),
     })
 }
 
