@@ -147,7 +147,7 @@ impl GroupDriver {
                 Ok(()) = conditions.changed() => conditions.mark_changed(),
                 () = &mut timer, if is_timer_set => {}
             }
-            if conditions.has_changed().unwrap_or(false) {
+            if conditions.has_changed().unwrap_or(false) || self.replicas.is_on_fuller_device() {
                 conditions.mark_unchanged();
                 self.move_replicas();
             }

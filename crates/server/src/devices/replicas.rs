@@ -1,4 +1,4 @@
-//! Moves each index replica to the device that hosts its group, at a start and when a device fails or is slow.
+//! Moves each index replica to the device that hosts its group, at a start and when a device fails, is slow or is full.
 //!
 //! A replica is removed from its source only once it is durable on its destination, so an interruption leaves two copies
 //! and the next start keeps the more advanced one. The replicas of a returning device join those that replaced them, and
@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochstore_group::{DecodedReplica, find_newest_replica};
 use epochstore_protocol::{GroupId, RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
@@ -49,20 +50,45 @@ pub(super) fn distribute_replicas(
         }
     }
     let mut hosted = vec![Vec::new(); devices.active.len()];
+    // For each hosted replica, the device of its newest copy, and those of all copies.
+    let mut locations = vec![Vec::new(); hosted.len()];
     for (key, (device_indexes, mut copies)) in copies_by_key {
         let (host_index, newest_index) = (locate_host(key.group, hosted.len()), find_newest_replica(&copies));
-        let replica = copies.swap_remove(newest_index);
-        if device_indexes[newest_index] != host_index {
-            additions[host_index].push((key, ReplicaWrite::Checkpoint(replica.checkpoint.clone().into())));
-            let appends = replica.records.iter().map(|record| (key, ReplicaWrite::Append(record.clone())));
-            additions[host_index].extend(appends);
+        hosted[host_index].push(copies.swap_remove(newest_index));
+        locations[host_index].push((device_indexes[newest_index], device_indexes));
+    }
+    for (host_index, (replicas, locations)) in hosted.iter().zip(locations).enumerate() {
+        let mut bytes_by_device = vec![0; additions.len()];
+        for (replica, (source_index, _)) in replicas.iter().zip(&locations) {
+            let record_bytes: usize = replica.records.iter().map(|record| record.len()).sum();
+            bytes_by_device[*source_index] += (replica.checkpoint.len() + record_bytes) as u64;
         }
-        for device_index in device_indexes.into_iter().filter(|&device_index| device_index != host_index) {
-            removals[device_index].push((key, ReplicaWrite::Remove));
+        let log_index = choose_initial_log_index(devices, host_index, &bytes_by_device);
+        devices.selector.initial_log_indexes[host_index].store(log_index, Ordering::Relaxed);
+        for (RecoveredReplica { key, checkpoint, records, .. }, (source_index, device_indexes)) in
+            replicas.iter().zip(locations)
+        {
+            if source_index != log_index {
+                additions[log_index].push((*key, ReplicaWrite::Checkpoint(checkpoint.clone().into())));
+                additions[log_index].extend(records.iter().map(|record| (*key, ReplicaWrite::Append(record.clone()))));
+            }
+            for device_index in device_indexes.into_iter().filter(|&device_index| device_index != log_index) {
+                removals[device_index].push((*key, ReplicaWrite::Remove));
+            }
         }
-        hosted[host_index].push(replica);
     }
     (hosted, ReplicaMoves { additions, removals })
+}
+
+/// Returns the first active device from `home_index` on that has room for a host's replicas, or else the one that has
+/// most of them. `bytes_by_device` is their size on each open device.
+fn choose_initial_log_index(devices: &Devices, home_index: usize, bytes_by_device: &[u64]) -> usize {
+    let total_bytes: u64 = bytes_by_device.iter().sum();
+    let count_excess_bytes = |&index: &usize| {
+        let missing_bytes = total_bytes - bytes_by_device[index];
+        if devices.selector.has_log_space(index, missing_bytes) { 0 } else { missing_bytes }
+    };
+    (home_index..devices.active.len()).chain(0..home_index).min_by_key(count_excess_bytes).unwrap_or(home_index)
 }
 
 /// Returns false if a device goes out of service first. One that is full does so like one that hangs.
@@ -95,9 +121,9 @@ impl ReplicaStore {
     pub(crate) fn new(selector: Arc<TargetSelector>, home_index: usize, recovered: &[DecodedReplica]) -> Self {
         let keys = recovered.iter().map(|replica| replica.key).collect();
         Self {
+            current_index: selector.initial_log_indexes[home_index].load(Ordering::Relaxed),
             selector,
             home_index,
-            current_index: home_index,
             keys,
             superseded_copies: BTreeSet::new(),
             move_count: 0,
@@ -106,6 +132,11 @@ impl ReplicaStore {
 
     pub(crate) fn get_log_level(&self) -> UsageLevel {
         self.selector.get_targets()[self.current_index].get_log_level()
+    }
+
+    /// Returns whether the current device is full and another one is not, so that [`Self::begin_move`] may find a better one.
+    pub(crate) fn is_on_fuller_device(&self) -> bool {
+        self.selector.is_fuller_than_another(self.current_index)
     }
 
     pub(crate) fn write_replicas(&mut self, writes: Writes, on_durable: impl FnOnce() + Send + 'static) {

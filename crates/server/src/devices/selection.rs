@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use epochstore_placement::locate_target;
@@ -21,6 +21,8 @@ use super::condition::{DeviceCondition, DeviceHealth, WritePreference};
 
 /// How long a measurement of the free space is used.
 const WEIGHT_LIFETIME_MILLISECONDS: u64 = 20;
+/// Index replicas take this multiple of their size from a target's available bytes, because of their reserve.
+const LOG_SPACE_FACTOR: u64 = 3;
 
 pub(crate) struct TargetSelector {
     /// The active targets, and then the draining ones.
@@ -30,6 +32,8 @@ pub(crate) struct TargetSelector {
     /// The [`WritePreference`] of each target, which stores read without a lock.
     preferences: Vec<AtomicU8>,
     conditions: watch::Sender<Vec<DeviceCondition>>,
+    /// The target on which the start has left the index replicas of each group host.
+    pub(super) initial_log_indexes: Vec<AtomicUsize>,
     start_time: Instant,
     /// Milliseconds after `start_time`.
     weight_deadline: AtomicU64,
@@ -42,6 +46,7 @@ impl TargetSelector {
             weights: active.iter().map(|device| measure_weight(&device.target).into()).collect(),
             preferences: targets.iter().map(|_| (WritePreference::Preferred as u8).into()).collect(),
             conditions: watch::Sender::new(vec![DeviceCondition::default(); targets.len()]),
+            initial_log_indexes: (0..active.len()).map(AtomicUsize::new).collect(),
             targets,
             start_time: Instant::now(),
             weight_deadline: 0.into(),
@@ -70,13 +75,38 @@ impl TargetSelector {
     }
 
     /// Returns the index of the active target for index replicas or the pool service's files. Among equally suitable
-    /// ones, it prefers `home_index`, then `current_index`, and then the first after `home_index`.
+    /// ones, it prefers `home_index`, then `current_index`, and then the first after `home_index`. If none has room for
+    /// the replicas of `current_index`, they stay there.
     pub(super) fn choose_log_index(&self, home_index: usize, current_index: usize) -> usize {
         let (conditions, active_count) = (self.conditions.borrow(), self.weights.len());
         let others = (1..active_count).map(|offset| (home_index + offset) % active_count);
         let usable =
             [home_index, current_index].into_iter().chain(others).filter(|&index| self.targets[index].is_open());
-        usable.min_by_key(|&index| Reverse(conditions[index].get_preference())).unwrap_or(current_index)
+        let current = self.targets[current_index].get_status();
+        let get_rank = |&index: &usize| {
+            let is_current = index == current_index;
+            let has_room =
+                if is_current { current.full_target_count == 0 } else { self.has_log_space(index, current.log_bytes) };
+            Reverse((conditions[index].get_preference(), has_room, has_room || is_current))
+        };
+        usable.min_by_key(get_rank).unwrap_or(current_index)
+    }
+
+    /// Returns whether the target of `index` can take `log_bytes` of index replicas without becoming full.
+    pub(super) fn has_log_space(&self, index: usize, log_bytes: u64) -> bool {
+        let status = self.targets[index].get_status();
+        status.full_target_count == 0
+            && status.available_bytes > LOG_SPACE_FACTOR * log_bytes + 2 * STORED_FRAGMENT_BYTES_MAX as u64
+    }
+
+    /// Returns whether the active target of `index` was full at the last measurement, and another one was not.
+    pub(super) fn is_fuller_than_another(&self, index: usize) -> bool {
+        if self.weights.len() == 1 {
+            return false;
+        }
+        self.refresh_weights();
+        let has_room = |weight: &AtomicU64| weight.load(Ordering::Relaxed) > 0;
+        !has_room(&self.weights[index]) && self.weights.iter().any(has_room)
     }
 
     /// Returns the condition of each of [`Self::get_targets`].
