@@ -52,6 +52,8 @@ pub(crate) enum PeerRequest {
     GetStoredMembers(MapVersion),
     /// Like `Ping`, but refused unless the process has registered as this instance.
     PingInstance(ServerInstance),
+    /// Answered by the `u64` that identifies the server's process.
+    GetProcessToken,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -31,6 +31,8 @@ const CONNECTOR_LIFETIME_MIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Node {
     pub options: PoolNodeOptions,
+    /// Distinguishes this process from others that advertise its address.
+    pub process_token: u64,
     pub directory: NodeDirectory,
     pub view: Arc<View>,
     /// For traffic among the voters.
@@ -65,6 +67,7 @@ impl Node {
         socket: std::net::UdpSocket,
     ) -> Self {
         Self {
+            process_token: rand::random(),
             view: Arc::new(View::new(publication)),
             connector: Connector::new(options.credential.clone()),
             call_connector: Mutex::default(),
@@ -159,6 +162,7 @@ impl Node {
                 }
                 PeerRequest::Ping | PeerRequest::PingInstance(_) => encode_reply(&()),
                 PeerRequest::GetUpdate(known) => encode_reply(&self.view.get_state().publication.compute_update(known)),
+                PeerRequest::GetProcessToken => encode_reply(&self.process_token),
                 PeerRequest::MeasureDisk => encode_reply(&detector::measure_disk(self).await?),
                 PeerRequest::Inspect { address } => encode_reply(&format::handle_inspect(self, &address)?),
                 PeerRequest::Bootstrap(server) => encode_reply(&Voter::bootstrap_service(self, server).await?),

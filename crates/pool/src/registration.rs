@@ -13,7 +13,7 @@ use crate::PoolNodeOptions;
 use crate::directory::NodeDirectory;
 use crate::files::{encode_file, read_records};
 use crate::leader_call::call_leader;
-use crate::message::{LeaderRequest, Registration};
+use crate::message::{LeaderRequest, PeerRequest, Registration, call_peer};
 use crate::node::Node;
 use crate::raft::follows_recovery;
 use crate::run_marker::maintain_marker;
@@ -24,6 +24,8 @@ use crate::view::{MapStamp, Origin, Publication, View, ViewState};
 const IDENTITY_FILE_NAME: &str = "identity";
 /// The delay between attempts to register at a pool that does not list this server, or to be readmitted.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How long a starting process waits for an answer from its advertised address.
+const ADDRESS_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new map or catalog is stored after a random delay in this range, so that the writes do not compete with a failover.
 const STORE_DELAY: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 
@@ -86,7 +88,8 @@ pub(crate) async fn maintain_registration(node: Arc<Node>) -> Result<()> {
     let is_first_start = node.view.get_map().is_none();
     let get_branch = || node.view.get_state().publication.get_history().get_last_branch().id;
     let stored_branch = get_branch();
-    let process_token = rand::random();
+    let process_token = node.process_token;
+    check_advertised_address(&node).await?;
     let instance = register_process(&node, process_token).await?;
     start_clock(&node).await;
     // A directory has its identity before it has data.
@@ -107,6 +110,19 @@ pub(crate) async fn maintain_registration(node: Arc<Node>) -> Result<()> {
         verify_recovered_history(&node, process_token)
     )
     .map(drop)
+}
+
+/// Fails if another process answers at the advertised address, because a registration would end that one. Silence proves
+/// nothing: a host behind address translation may not reach itself.
+async fn check_advertised_address(node: &Node) -> Result<()> {
+    let (connector, address) = (node.create_connector(), node.get_address());
+    match call_peer::<u64>(&connector, address, &PeerRequest::GetProcessToken, ADDRESS_CHECK_TIMEOUT).await {
+        Ok(process_token) if process_token != node.process_token => Err(Error::InvalidArgument(format!(
+            "another server of this pool is running at advertise={address:?}; set `advertise` to this host's address, or \
+             stop that server"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 async fn register_process(node: &Arc<Node>, process_token: u64) -> Result<ServerInstance> {
