@@ -17,10 +17,7 @@ gfortran 15.2 with optimization rounds the size of `transfer(text, [0_int64])` d
 - `memcpy` copies the descriptor. `transfer` gets explicit sizes.
 - No other argument's address depends on `span`. One above the element size and below 2^40 is refused, since it may be a
   structure's size or stack garbage. So is the descriptor of a structure, which gfortran passes for `transpose(cells%salinity)`.
-- `texts(3:6)` of a `character(:)` array has a wrong address with every dummy argument, because gfortran 12 to 16 multiply by the
-  length that the array had on entry to the scope. Its descriptor equals that of a valid section. But such an array is
-  allocated, so text values are refused unless they are a whole allocatable array or pointer, a temporary, static, or on the
-  caller's stack. Whole `character(:)` variables have procedures of their own for that.
+- Whole `character(:)` variables have procedures of their own. A refusal of their sections [was undone](bug-fortran-valid-arrays-refused.md).
 
 **Rejected.** The first fix declared all values `contiguous`. A second tester showed that gfortran then passes `transpose(a) * 2`
 untransposed before version 16, does not pack a function's pointer, and copies every assumed-shape argument, with `-Ofast` to the
@@ -36,13 +33,13 @@ Treating only a `span` of 0 as uninitialized leaves stack garbage. Refusing for 
 assigned arrays at random. `memory_start` therefore selects a procedure of its own, which takes a null address for an absent
 optional argument of the caller.
 
-**Open.** A section of a `character(:)` array is not detected as `names` or `dimension_names`, where a whole array has the same
-descriptor, nor through a pointer to a fixed array. With gfortran 16, neither is a function's component pointer with a lower
+**Open.** A section of a `character(:)` array has a wrong address with every dummy argument, because gfortran 12 to 16 multiply
+by the length that the array had on entry to the scope. With gfortran 16, neither is a function's component pointer with a lower
 bound of 0 as `names`. With 12, `p => a` can copy an uninitialized `span`, which a put of `p` uses if it is plausible.
 Versions 13 and 14 are untested.
 
 **Cost.** With gfortran 13 and later, stack garbage can cause the refusal of a section of an assigned array, which 0.4.0 then
-transferred wrongly. Correct sections and dummy arguments of allocated text arrays are refused.
+transferred wrongly.
 Assumed-rank arguments do not compile as values, and the type of `checkpoint` is not checked in puts and gets.
 docs/c-and-fortran.md lists the refusals. The module compiles in about 19 s at `-O2` on a loaded host; it took 5 s. The branches for other
 compilers are untested.

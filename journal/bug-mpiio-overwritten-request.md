@@ -6,7 +6,7 @@
 
 **Cause.** A rank commits its part when it starts a request. A slower rank's earlier part was queued or not yet written.
 
-**Fix.** The request's barrier is a reduction of the written ranges. If an earlier write that was not known to be committed
+**Fix.** The request's barrier [gathers the written ranges](bug-mpiio-write-after-wait.md). If another rank's earlier write that was not known to be committed
 overlaps a rank's range, the rank reads its part back at completion. It compares it with a copy, to which it applies its own
 later writes. A difference is reported like a failed commit. Only overlapping writes of different ranks without a sync can cause one,
 and MPI leaves their result undefined. Blocking collective transfers first complete the pending requests.

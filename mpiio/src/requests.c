@@ -14,18 +14,22 @@
 #include "interpose.h"
 #include "write_order.h"
 
+// Contain one rank's bytes of the queued blocking collective writes, and of the non-blocking one that follows them.
+typedef struct {
+    byte_range queued, current;
+} written_ranges;
+
 typedef struct pending_request {
     struct pending_request *next;
     pool_file *file;
     MPI_Comm communicator;
     // The barrier is null until this rank has written its part.
     MPI_Request barrier, request;
-    // The negated start and the end of all ranks' writes that the barrier follows. The barrier is their reduction.
-    int64_t bounds[2];
-    // Contains the earlier collective writes that may have been uncommitted at the start of this one.
-    byte_range earlier_range;
-    // This rank's part. `expected` is empty if no earlier write can overlap it.
-    byte_range range;
+    // The barrier gathers each rank's `own_ranges` in `all_ranges`.
+    written_ranges own_ranges, *all_ranges;
+    // Whether this rank's part overlaps an earlier collective write that may have been uncommitted at its start.
+    bool has_conflict;
+    // This rank's part. It is empty if no earlier write can overlap it.
     expected_bytes expected;
 } pending_request;
 
@@ -44,17 +48,16 @@ static pending_request *find_first_request(const pool_file *file) {
 static pending_request *add_request(const file_transfer *transfer) {
     pool_file *file = transfer->file;
     byte_range range = find_file_range(transfer->view, transfer->position, transfer->byte_count);
-    byte_range merged = merge_ranges(range, file->collective_range);
+    bool overlaps_queue = have_overlap(range, file->collective_range);
     pending_request *entry = resize_array(NULL, 1, sizeof *entry), **link = &pending_requests;
     *entry = (pending_request){.file = file,
                                .communicator = file->communicator,
                                .barrier = MPI_REQUEST_NULL,
-                               .bounds = {-merged.start, merged.end},
-                               .earlier_range = file->collective_range,
-                               .range = range};
+                               .own_ranges = {file->rank_range, range},
+                               .all_ranges = resize_array(NULL, file->rank_count, sizeof(written_ranges))};
     file->collective_range = file->rank_range = EMPTY_RANGE;
     lock_or_exit(&requests_mutex);
-    if (transfer->byte_count > 0 && (find_first_request(file) || have_overlap(range, entry->earlier_range))) {
+    if (transfer->byte_count > 0 && (find_first_request(file) || overlaps_queue)) {
         entry->expected = allocate_expected_bytes(transfer);
     }
     while (*link) link = &(*link)->next;
@@ -69,7 +72,8 @@ int start_collective_write(file_transfer *transfer, MPI_Request request) {
     int error = transfer_independently(transfer);
     if (error || (error = sync_rank(entry->file))) mark_failure_reported(entry->file);
     MPI_Request barrier;
-    PMPI_Iallreduce(MPI_IN_PLACE, entry->bounds, 2, MPI_INT64_T, MPI_MAX, entry->communicator, &barrier);
+    PMPI_Iallgather(&entry->own_ranges, sizeof(written_ranges), MPI_BYTE, entry->all_ranges, sizeof(written_ranges),
+                    MPI_BYTE, entry->communicator, &barrier);
     lock_or_exit(&requests_mutex);
     if (error) free_expected_bytes(&entry->expected);
     entry->request = error ? MPI_REQUEST_NULL : request;
@@ -93,18 +97,30 @@ int write_spans(pool_file *file, const epochstore_file_span *spans, size_t span_
     return error;
 }
 
+// Compares the ranges that `entry` has gathered with this rank's parts of it and of the file's later requests.
+static void mark_conflicts(pending_request *entry) {
+    for (pending_request *later = entry; later; later = later->next) {
+        if (later->file != entry->file || !later->expected.data) continue;
+        byte_range range = later->own_ranges.current;
+        for (int rank = 0; rank < entry->file->rank_count && !later->has_conflict; rank++) {
+            if (rank == entry->file->rank) continue;
+            written_ranges other = entry->all_ranges[rank];
+            later->has_conflict =
+                have_overlap(range, other.queued) || (later != entry && have_overlap(range, other.current));
+        }
+    }
+}
+
 // The barrier of `entry` and those of the file's earlier requests have ended. The caller holds `requests_mutex`.
 static void complete_request(pending_request *entry) {
-    byte_range ordered_range = {-entry->bounds[0], entry->bounds[1]};
-    for (pending_request *later = entry->next; later; later = later->next) {
-        if (later->file == entry->file) later->earlier_range = merge_ranges(later->earlier_range, ordered_range);
-    }
-    if (entry->expected.data && have_overlap(entry->range, entry->earlier_range)) {
+    mark_conflicts(entry);
+    if (entry->expected.data && entry->has_conflict) {
         int error = EVALUATE_IN_CALL(verify_bytes(entry->file, &entry->expected));
         if (error) mark_failed_write(entry->file, error);
     }
     if (entry->request != MPI_REQUEST_NULL) PMPI_Grequest_complete(entry->request);
     free_expected_bytes(&entry->expected);
+    free(entry->all_ranges);
     free(entry);
 }
 

@@ -150,6 +150,24 @@ static void test_overwritten_requests(const char *name) {
     }
 }
 
+// The ranks' earlier parts surround rank 0's second one, which rank 1 replaces before rank 0 waits.
+static void test_write_after_wait(const char *name) {
+    MPI_File file = open_file(MPI_COMM_WORLD, name, MODE);
+    MPI_Request requests[2];
+    char actual;
+    for (int index = 0; index < 2; index++)
+        CHECK_OK(MPI_File_iwrite_at_all(file, 2 * rank + index, "o", 1, MPI_CHAR, &requests[index]));
+    if (rank == 1) {
+        for (int index = 0; index < 2; index++) CHECK_OK(MPI_Wait(&requests[index], MPI_STATUS_IGNORE));
+        CHECK_OK(MPI_File_write_at(file, 1, "n", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (int index = 0; index < 2; index++) CHECK_OK(MPI_Wait(&requests[index], MPI_STATUS_IGNORE));
+    CHECK_OK(MPI_File_read_at(file, 1, &actual, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    CHECK_EQUAL(actual, 'n');
+    CHECK_OK(MPI_File_close(&file));
+}
+
 // The ranges of interleaved writes overlap, but each rank overwrites only its own bytes.
 static void test_interleaved_requests(const char *name) {
     enum { RUN_LENGTH = 10000, RUN_COUNT = 3, LENGTH = RUN_COUNT * RUN_LENGTH, WRITE_COUNT = 5, SHIFT = 3001 };
@@ -247,6 +265,7 @@ int main(int argument_count, char **arguments) {
     test_collective_segments(file);
     CHECK_OK(MPI_File_close(&file));
     test_overwritten_requests(arguments[1]);
+    test_write_after_wait(arguments[1]);
     test_interleaved_requests(arguments[1]);
     if (rank == 0) test_handles_of_one_rank(arguments[1]);
     test_growing_file(arguments[1]);

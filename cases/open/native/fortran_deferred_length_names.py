@@ -1,20 +1,19 @@
 """A section of a `character(:)` array as `dimension_names` must be stored as given, or be refused (known bug K6).
 
-gfortran 15 passes `names(3:4)` exactly as a whole array of its first two elements. The control has a fixed length.
+gfortran 12 passes `names(3:4)` exactly as a whole array of its first two elements. The control has a fixed length.
+`save` makes the length on entry 0, so the wrong address does not depend on the stack.
 Promise: CF12. Kind: plain use.
 """
 
-from pathlib import Path
-
-from mpi_support import IS_CONTROL, compile_program, find_gfortran, get_link_flags
-from support import assert_equal, assert_true, query_pkg_config, run_case, run_process
+from mpi_support import IS_CONTROL
+from support import assert_equal, assert_true, run_case, run_fortran
 
 PROGRAM = """
 program main
   use epochstore
   implicit none
   integer(epochstore_handle) :: run, writer
-  character(LENGTH), allocatable :: names(:)
+  character(LENGTH), allocatable, save :: names(:)
   integer :: status
   names = ['w', 'x', 'y', 'z']
   call epochstore_open_run('run', run, create=.true.)
@@ -28,10 +27,7 @@ end program
 
 def check_behaviour(pool):
     source = PROGRAM.replace("LENGTH", "1" if IS_CONTROL else ":")
-    compiler, runtime_flags = find_gfortran(15)
-    run_process(compiler, "-c", Path(query_pkg_config("--variable=sourcedir")) / "epochstore.F90", check=True)
-    program_path = compile_program(compiler, "main.f90", source, "epochstore.o", *get_link_flags(), *runtime_flags)
-    if int(run_process(program_path, check=True).stdout):
+    if int(run_fortran(source).stdout):
         assert_true(not IS_CONTROL, "unexpected refusal of names of fixed length")
         return "the definition is refused"
     assert_equal(list(pool.open_run().open_checkpoint()["field"].dims), ["z", "y"], "dimension names")

@@ -1,4 +1,4 @@
-! The template of the procedures for whole `character(:)` variables, which must not be taken for their sections.
+! The template of the procedures for whole `character(:)` variables, which reveal that they are allocatable or pointers.
 !
 ! gfortran accepts them beside those of epochstore_specifics.inc only because no argument but `checkpoint` is a scalar,
 ! or has both an assumed type and an assumed rank. See journal/bug-fortran-descriptors.md.

@@ -17,7 +17,6 @@ module epochstore_descriptors
   integer, parameter, public :: UNKNOWN_ATTRIBUTE = 3
 #ifdef __GFORTRAN__
   public :: descriptor_t, get_descriptor, get_descriptor_with_span, needs_packing, pack_array, unpack_elements
-  public :: is_possible_heap_section
 
   type, bind(c) :: dimension_t
     ! In elements.
@@ -78,6 +77,7 @@ contains
     descriptor = get_descriptor_with_span(values)
     has_unknown_layout = rank(values) > 0 .and. all(get_extent(descriptor%dimensions) > 0) .and. &
                          (descriptor%span > descriptor%element_bytes .or. descriptor%type_code == STRUCTURE_TYPE_CODE)
+    if (has_unknown_layout .and. descriptor%type_code /= STRUCTURE_TYPE_CODE) has_unknown_layout = is_possible_span(descriptor)
     ! gfortran 16 leaves the `span` of such an argument uninitialized if it is a temporary, whose lower bounds are 0.
     if (__GNUC__ >= 16 .and. present(is_contiguous_argument)) then
       if (is_contiguous_argument .and. descriptor%dimensions(1)%lower_bound == 0) has_unknown_layout = .false.
@@ -127,15 +127,15 @@ contains
     if (descriptor%span < 0 .or. descriptor%span >= STRUCTURE_BYTES_LIMIT) descriptor%span = 0
   end function
 
-  ! Whether `values`, which is no whole allocatable array or pointer, may be a section of one. A section has lower bounds
-  ! of 1, and a temporary has 0.
-  logical function is_possible_heap_section(values) result(is_possible)
-    type(*), intent(in) :: values(..)
-    type(descriptor_t) :: descriptor
-    descriptor = get_descriptor(values)
-    is_possible = rank(values) > 0 .and. descriptor%element_bytes > 0 .and. &
-                  all(descriptor%dimensions%lower_bound == 1 .and. get_extent(descriptor%dimensions) > 0)
-    if (is_possible) is_possible = .not. is_static_or_stack_address(descriptor%address)
+  ! Whether an array of structures of `span` bytes fits in the memory at the address of the non-empty `descriptor`.
+  ! The wrong address of a section is also within that array.
+  logical function is_possible_span(descriptor)
+    type(descriptor_t), intent(in) :: descriptor
+    ! Prevents an overflow of the product with `span`.
+    integer(c_ptrdiff_t), parameter :: DISTANCE_MAX = 2**22
+    integer(c_ptrdiff_t) :: distance
+    distance = sum(abs(descriptor%dimensions%stride) * (get_extent(descriptor%dimensions) - 1))
+    is_possible_span = can_contain_bytes(descriptor%address, min(distance + 1, DISTANCE_MAX) * descriptor%span)
   end function
 
   elemental integer(c_ptrdiff_t) function get_extent(axis)

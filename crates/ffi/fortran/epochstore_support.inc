@@ -6,9 +6,6 @@ module epochstore_support
   use, intrinsic :: iso_fortran_env, only: error_unit
   use epochstore_bindings
   use epochstore_descriptors, only: has_assumed_size, has_unknown_layout
-#ifdef __GFORTRAN__
-  use epochstore_descriptors, only: is_possible_heap_section
-#endif
   use epochstore_indexes
   implicit none
 
@@ -60,16 +57,6 @@ contains
         ', which is a pointer to a component, a transposed component, or was allocated by an assignment; pass a copy from an ' // &
         'allocate statement')
   end subroutine
-
-#ifdef __GFORTRAN__
-  ! Sets `code` if `texts` may be a section of a `character(:)` array, for which gfortran passes a wrong address.
-  subroutine check_text_address(texts, code)
-    type(*), intent(in) :: texts(..)
-    integer(c_int), intent(inout) :: code
-    if (is_possible_heap_section(texts)) code = reject_argument('gfortran passes no reliable layout for values, which ' // &
-        'may be a section of a character(:) array; pass a whole allocatable array or pointer, or put it in parentheses')
-  end subroutine
-#endif
 
   ! A NUL that is not padding would truncate the text. It becomes a byte that UTF-8 lacks, which the library refuses.
   pure function terminate_text(text)

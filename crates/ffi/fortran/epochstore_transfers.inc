@@ -131,9 +131,6 @@
                               SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition)
     request%is_pointer = attribute == POINTER_ATTRIBUTE
     if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
-#if defined(__GFORTRAN__) && defined(IS_TEXT)
-    if (attribute == NO_ATTRIBUTE) call check_text_address(values, request%code)
-#endif
     if (request%code == EPOCHSTORE_OK) call write_any_rank(request, values)
     call finish_request(request, status)
   end subroutine
@@ -155,9 +152,6 @@
                               caller_address=caller_address)
     request%is_pointer = attribute == POINTER_ATTRIBUTE
     if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
-#if defined(__GFORTRAN__) && defined(IS_TEXT)
-    if (attribute == NO_ATTRIBUTE) call check_text_address(values, request%code)
-#endif
     if (request%code == EPOCHSTORE_OK) call read_any_rank(request, values)
     call finish_request(request, status)
   end subroutine

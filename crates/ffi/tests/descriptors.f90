@@ -95,7 +95,22 @@ contains
     call check_refusal('no reliable layout for values')
     call epochstore_get(reader, 'grid', numbers(2:5), [1, 2], memory_start=[1, 1], status=status)
     call check_refusal('no reliable layout for values')
+    call epochstore_get(reader, 'grid', numbers(6:3:-1), start=[1, 1], status=status)
+    call check_refusal('no reliable layout for values')
     if (any(numbers /= [1, 2, 3, 4, 5, 6])) error stop 'wrong values in a section of a component pointer'
+  end subroutine
+
+  ! The size of these structures equals an address in a program that is not position-independent.
+  subroutine test_large_structures()
+    type :: block_t
+      integer :: number, padding(2**20)
+    end type
+    type(block_t), allocatable, target :: blocks(:)
+    integer, pointer :: numbers(:)
+    allocate (blocks(6))
+    blocks%number = [1, 2, 3, 4, 5, 6]
+    numbers => blocks%number
+    call test_component_pointer(numbers)
   end subroutine
 
   subroutine check_grid(expected)
@@ -222,8 +237,6 @@ contains
     call epochstore_put(writer, 'grid' // achar(0) // ' ' // achar(0), grid)
     call epochstore_define_variables(writer, names, EPOCHSTORE_STRING, [2, 1], names, fill_value='')
     call epochstore_put(writer, 't2', names, [1, 1])
-    call epochstore_put(writer, 't2', names(2:), [1, 1], status=status)
-    call check_refusal('character(:)')
     call epochstore_put(writer, 't2', (names(2:)), [2, 1])
     call commit_and_reopen()
     call epochstore_get(reader, 't2', restored, [1, 1])
@@ -260,12 +273,6 @@ contains
     if (any(restored /= EXPECTED)) error stop 'wrong texts through a pointer of deferred length'
     call epochstore_get(reader, 'texts', texts, [1], status=status)
     if (status /= EPOCHSTORE_OK) error stop epochstore_get_error_message()
-    call epochstore_get_attribute(reader, 'ab', texts(3:1:-1), status=status)
-    call check_refusal('character(:)')
-    call epochstore_get_attribute(reader, 'ab', view(3:1:-1), status=status)
-    call check_refusal('character(:)')
-    call epochstore_get_attribute(reader, 'ab', holder%texts(3:1:-1), status=status)
-    call check_refusal('character(:)')
     call epochstore_get_attribute(reader, 't2', text)
     if (text /= 'ab' .or. len(text) /= 6) error stop 'wrong component of deferred length'
     call epochstore_get_attribute(reader, 'ca', text)
@@ -314,6 +321,7 @@ program descriptors
   call fill_stack(16_int64)
   call test_optional_arguments()
   call test_names()
+  call test_large_structures()
   call test_deferred_lengths()
   call test_transposed_expressions()
   call test_function_pointers()
