@@ -6,10 +6,7 @@
 
 **Cause.** The [fix of `readline`](bug-fsspec-stale-readline.md) kept the buffer of 0.1 s for loops.
 
-**Fix.** The buffer is deleted, and each line comes from one read. `readlines()` is one read of the whole file.
+**Tried and undone.** One read per line took 140 times the processor time of text mode, which is the bug of the earlier case
+`fsspec_binary_lines`. Validating the buffer also takes a request per line, so no fix passes that case. A loop over a local file reads ahead too.
 
-**Rejected.** Validating the buffer, which also takes a request per line.
-
-**Cost.** One request per line. Text mode and `io.BufferedReader` have Python's own buffer, as for a local file.
-
-**Tests.** `test_readline_and_a_new_loop_see_confirmed_writes`.
+**Test.** `test_running_loop_sees_confirmed_writes`, expected to fail.

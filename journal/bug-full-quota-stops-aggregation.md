@@ -12,4 +12,4 @@
 
 **Cost.** A container exceeds its quota by the rewrites in progress, as in 0.4.0.
 
-**Tests.** The case `full_quota_stops_aggregation`.
+**Tests.** The cases `full_quota_stops_aggregation`, `full_quota_stops_rebuild` and `full_quota_blocks_widening`.

@@ -28,3 +28,6 @@ variables must close its handles before the commit, and its writer count must co
 `test_copies_in_one_process_do_not_hide_a_missing_worker`, `test_process_pool_commits_partial_variables`. Cases
 `rank_dies_after_flush`, `first_checkpoint_commits_without_dead_rank`, `writer_count_counts_handles`,
 `second_copy_hides_missing_worker`, `process_pool_refuses_sparse_variable` and `flushed_rank_commit_loads_all_points`.
+
+**Open regression.** With an unclosed rank, proving that overlapping scattered puts are complete loads all their lists
+(`flushed_rank_commit_loads_overlapping_points`). Accepting an unchanged decomposition instead would again commit without a dead rank's new elements.

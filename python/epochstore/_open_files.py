@@ -7,12 +7,14 @@ import contextlib
 import errno
 import functools
 import io
+import itertools
 import multiprocessing.util
 import os
 import posixpath
 import re
 import sys
 import threading
+import time
 import uuid
 import weakref
 from collections.abc import Callable, Iterator
@@ -32,6 +34,8 @@ if TYPE_CHECKING:
 # Appends are collected up to this size, because each costs a conditional commit.
 _APPEND_BUFFER_BYTES = 1 << 20
 _LINE_READ_BYTES = 4 << 10
+_LINE_BUFFER_BYTES = 64 << 10
+_LINE_BUFFER_LIFETIME_SECONDS = 0.1
 # A larger read first asks for the size, so that it allocates no more than the file has.
 _UNCHECKED_READ_BYTES_MAX = 64 << 20
 STAGED_NAME_PATTERN = re.compile(rb"\.staged-[0-9a-f]{32}")
@@ -85,6 +89,7 @@ class File(io.RawIOBase):
         self._position_lock = threading.RLock()
         self._process_id = os.getpid()
         self._pending_appends = bytearray()
+        self._line_buffer, self._line_buffer_offset, self._line_buffer_deadline = b"", 0, 0.0
         flags = (self.writable(), access != "r", access == "x", access == "w")
         self._native_file = file_system._get_native().open_file(os.fsencode(path), flags)
         self._inode_number = self._native_file.get_inode_number()
@@ -130,6 +135,8 @@ class File(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         byte_count = self._begin_read().read_at(self._position, buffer)
         self._position += byte_count
+        # A line must not be older than bytes that were read before it.
+        self._line_buffer = b""
         return byte_count
 
     @_serialize_calls
@@ -145,25 +152,46 @@ class File(io.RawIOBase):
         while len(data := self._read_range(self._position, byte_count)) == byte_count:
             byte_count *= 2
         self._position += len(data)
+        self._line_buffer = b""
         return data
 
     @_serialize_calls
     def readline(self, size: int | None = -1, /) -> bytes:
-        self._begin_read()
-        size_limit, read_bytes = sys.maxsize if size is None or size < 0 else size, _LINE_READ_BYTES
-        # A long line is read again from its start, so that all of it is from one epoch.
-        while True:
-            data = self._read_range(self._position, min(read_bytes, size_limit))
-            if (end := data.find(b"\n") + 1) or len(data) < read_bytes:
-                line = data[: end or None]
-                self._position += len(line)
-                return line
-            read_bytes *= 4
+        self._line_buffer = b""
+        return self._read_buffered_line(size, _LINE_READ_BYTES)
 
-    def readlines(self, hint: int | None = -1, /) -> list[bytes]:
-        if hint is None or hint <= 0:
-            return io.BytesIO(self.readall()).readlines()
-        return super().readlines(hint)
+    def __iter__(self) -> Iterator[bytes]:
+        """A loop reads ahead, and sees every write that was confirmed before it began."""
+        self._begin_read()
+        with self._position_lock:
+            self._line_buffer = b""
+        # Unlike a generator, a map resumes after StopIteration, so it yields lines that are appended later.
+        return map(File._read_next_line, itertools.repeat(self))
+
+    def _read_next_line(self) -> bytes:
+        if line := self._read_buffered_line():
+            return line
+        raise StopIteration
+
+    @_serialize_calls
+    def _read_buffered_line(self, size: int | None = None, read_bytes: int = _LINE_BUFFER_BYTES) -> bytes:
+        self._begin_read()
+        remaining_count, parts = sys.maxsize if size is None or size < 0 else size, []
+        position = self._position
+        while remaining_count:
+            start = position - self._line_buffer_offset
+            if not 0 <= start < len(self._line_buffer) or time.monotonic() > self._line_buffer_deadline:
+                self._line_buffer, read_bytes = self._read_range(position, read_bytes), _LINE_BUFFER_BYTES
+                self._line_buffer_offset, start = position, 0
+                self._line_buffer_deadline = time.monotonic() + _LINE_BUFFER_LIFETIME_SECONDS
+            end = self._line_buffer.find(b"\n", start) + 1 or len(self._line_buffer)
+            parts.append(part := self._line_buffer[start : min(end, start + remaining_count)])
+            position += len(part)
+            remaining_count -= len(part)
+            if not part or part.endswith(b"\n"):
+                break
+        self._position = position
+        return b"".join(parts)
 
     @_serialize_calls
     def write(self, data: Any) -> int:
@@ -180,7 +208,7 @@ class File(io.RawIOBase):
         return byte_count
 
     def _queue_write(self, data: Any) -> int:
-        native = self._get_native()
+        native, self._line_buffer = self._get_native(), b""
         if "a" not in self.mode:
             # The position advances first, because a signal handler may write during the native call.
             offset = self._position
@@ -205,13 +233,14 @@ class File(io.RawIOBase):
     def truncate(self, size: int | None = None) -> int:
         self._send_appends()
         size = self._position if size is None else check_integer("size", size)
+        self._line_buffer = b""
         self._get_native().set_size(size)
         return size
 
     def flush(self) -> None:
         # The queued writes of an inherited file are the parent's. Another thread may close the file during this call.
         if (native := self._native_file) is not None and self._process_id == os.getpid():
-            self._has_unreported_writes = False
+            self._line_buffer, self._has_unreported_writes = b"", False
             try:
                 self._send_appends(native)
                 native.sync_writes()

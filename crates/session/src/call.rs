@@ -92,7 +92,7 @@ impl Call {
         let queue_duration = limit_deduction(session.shared.watchdog.get_queue_time() - self.start_queue_time, timeout);
         // In a congested network, a new connection would add a handshake and discard the bytes that have arrived.
         let reconnect_timeout = RECONNECT_TIMEOUT + queue_duration.min(2 * RECONNECT_TIMEOUT);
-        if self.is_reconnect_allowed && wait_duration >= reconnect_timeout {
+        if self.is_reconnect_allowed && wait_duration >= reconnect_timeout.min(timeout) {
             session.close_silent_connections(self.instance.server, reconnect_timeout);
         }
         if wait_duration <= timeout {
@@ -178,7 +178,12 @@ impl Session {
                 break error;
             }
         };
-        Err(if is_update && may_be_applied { error.mark_possibly_applied() } else { error })
+        Err(match error {
+            _ if !(is_update && may_be_applied) => error,
+            // The credential may have been revoked, or have expired, after the earlier attempt.
+            Error::PermissionDenied(_) => Error::OutcomeUnknown(error.to_string()),
+            _ => error.mark_possibly_applied(),
+        })
     }
 
     /// Sends a request to a group's leader. Commits go through [`Session::write`] instead.
