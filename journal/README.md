@@ -158,27 +158,48 @@ current ones.
 Models found these, as testers or by reading.
 
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
+- [accepted-loss-chooses-superseded-log](bug-accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
+- [added-disk-leaves-writes-refused](bug-added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
 - [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.
+- [audit-deducts-absent-wait](bug-audit-deducts-absent-wait.md): The audit excused a commit that had not waited for its worker.
+- [avoidable-unknown-outcomes](bug-avoidable-unknown-outcomes.md): Commits got `OutcomeUnknown` from a healthy group.
+- [bad-sector-at-start](bug-bad-sector-at-start.md): One unreadable block made a server exit at every start.
 - [bad-sectors-suspend-disk](bug-bad-sectors-suspend-disk.md): A few bad sectors took a server down.
 - [block-identity](bug-block-identity.md): A `with` block was identified only by its thread.
 - [calls-during-exit](bug-calls-during-exit.md): Calls failed in exit handlers.
+- [checker-misses-lost-stripes](bug-checker-misses-lost-stripes.md): The checker could miss two deliberate bugs.
 - [checkpoint-retains-next-attempt](bug-checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
 - [client-clock-step](bug-client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [client-hangs](bug-client-hangs.md): Two hangs in the Rust API.
+- [client-link-fault](bug-client-link-fault.md): One broken link between a client and a server failed the client's calls.
+- [compaction-spare-segment](bug-compaction-spare-segment.md): Compaction filled the spare segment.
 - [concurrent-renames](bug-concurrent-renames.md): Concurrent renames to one name blocked each other.
+- [concurrent-rollbacks](bug-concurrent-rollbacks.md): Rollbacks of a container and of arrays aborted each other.
 - [conditional-checkpoint-changes](bug-conditional-checkpoint-changes.md): Pins, deletions and retention acted on an old listing.
+- [copied-configuration-evicts-server](bug-copied-configuration-evicts-server.md): A copied configuration ended a healthy server.
+- [corruption-alert](bug-corruption-alert.md): The corruption alert named the wrong server.
 - [coverage-comparison](bug-coverage-comparison.md): A commit was compared with the wrong checkpoints.
+- [credential-expiry-clock](bug-credential-expiry-clock.md): A credential's expiry came from its creator's clock.
+- [credential-of-lost-container](bug-credential-of-lost-container.md): A lost container's credential could reach a new one.
 - [crossing-boxes](bug-crossing-boxes.md): Crossing boxes took quadratic memory.
 - [damaged-log-tail](bug-damaged-log-tail.md): Damage to the end of a log rolled back acknowledged writes.
 - [default-base](bug-default-base.md): An attempt's base was guessed, refused or deleted.
+- [deleted-ancestor](bug-deleted-ancestor.md): A repeated step skipped its deleted base.
 - [deleted-attempt-commits](bug-deleted-attempt-commits.md): An attempt committed after its deletion.
+- [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
+- [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.
 - [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.
+- [discarded-disk-blocks-start](bug-discarded-disk-blocks-start.md): A disk from after a restored backup blocked the pool's start.
 - [discarded-histories](bug-discarded-histories.md): Clients and servers mixed two histories of a pool.
 - [disk-of-discarded-history](bug-disk-of-discarded-history.md): A disk from after a restored backup replaced the index.
+- [diverged-membership](bug-diverged-membership.md): The membership of a discarded history blocked the pool's start.
 - [diverged-voter](bug-diverged-voter.md): A voter of a discarded history was elected.
 - [drain-trusts-old-copy](bug-drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
 - [duplicate-fragments](bug-duplicate-fragments.md): A disk that returned left two copies of its fragments.
 - [early-fence](bug-early-fence.md): An early expiry fence made unapplied commits ambiguous.
+- [epochs-ahead-of-clocks](bug-epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.
+- [exclusion-after-crash](bug-exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
+- [extended-timeouts](bug-extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [failed-disk-fills-server](bug-failed-disk-fills-server.md): One failed disk stopped all writes, and a full server stopped rebuild.
 - [false-limit-refusals](bug-false-limit-refusals.md): Limits refused calls that were within them.
 - [file-reservation-after-rollback](bug-file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
@@ -188,37 +209,55 @@ Models found these, as testers or by reading.
 - [fortran-descriptors](bug-fortran-descriptors.md): Fortran calls transferred the wrong elements.
 - [fortran-get-overwrites-halo](bug-fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
 - [fortran-name-with-nul](bug-fortran-name-with-nul.md): A NUL truncated a Fortran name.
+- [fortran-valid-arrays-refused](bug-fortran-valid-arrays-refused.md): The Fortran module refused valid arrays.
 - [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
 - [fsspec-lost-writes](bug-fsspec-lost-writes.md): fsspec files lost queued writes.
 - [fsspec-partial-files](bug-fsspec-partial-files.md): fsspec showed files before they were complete.
 - [fsspec-path-lists](bug-fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.
+- [fsspec-stale-line-loop](bug-fsspec-stale-line-loop.md): A loop over a binary file returned overwritten lines.
 - [fsspec-stale-readline](bug-fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
+- [full-quota-stops-aggregation](bug-full-quota-stops-aggregation.md): A full quota stopped aggregation.
+- [get-abandons-lease](bug-get-abandons-lease.md): A long get gave up its lease.
 - [half-applied-commit](bug-half-applied-commit.md): A latest read saw half of a cross-group commit.
 - [handles-after-restore](bug-handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
+- [import-needs-base](bug-import-needs-base.md): An import asked for a base.
 - [incomplete-drain](bug-incomplete-drain.md): A disk was called removable while it had the only copies.
 - [incomplete-history](bug-incomplete-history.md): An incremental variable restarted as zeros.
 - [incremental-operation-size](bug-incremental-operation-size.md): Operations on incremental variables exceeded a request's limits.
+- [index-shard-claims](bug-index-shard-claims.md): A reader waited for a paused reader.
+- [inherited-array-identity](bug-inherited-array-identity.md): An inherited variable lost values under the same name.
 - [late-answer-hidden](bug-late-answer-hidden.md): A later request hid a late answer.
 - [late-pool-updates](bug-late-pool-updates.md): A paused server's late update undid a later one.
+- [legacy-punch-replay](bug-legacy-punch-replay.md): The replay of a format 4 log could drop an acknowledged write.
+- [lossy-servers](bug-lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
+- [lowest-python-versions](bug-lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
+- [map-during-file-move](bug-map-during-file-move.md): A start could prefer the pool service's old directory.
 - [modification-time-order](bug-modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](bug-modification-times.md): Modification times were replaced.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.
 - [mount-deadlocks](bug-mount-deadlocks.md): The mount waited for itself.
 - [mount-handled-signals](bug-mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
+- [mount-interrupted-change](bug-mount-interrupted-change.md): A change took effect after `EINTR` (K20).
 - [mount-kernel-size](bug-mount-kernel-size.md): The kernel used an outdated size of a mounted file.
 - [mount-lookup-history](bug-mount-lookup-history.md): A thread's lookup history outlived its call.
 - [mount-mapping-error](bug-mount-mapping-error.md): Another process took a mapping's error.
 - [mount-opens](bug-mount-opens.md): Opens on a mount raced with removals.
 - [mount-permissions](bug-mount-permissions.md): Permissions were decided from cached attributes.
+- [mount-rename-below-moved-directory](bug-mount-rename-below-moved-directory.md): A rename below a moved directory always failed.
 - [mount-renames](bug-mount-renames.md): The kernel decided renames and removals from outdated lookups.
+- [mount-repeated-append](bug-mount-repeated-append.md): The mount dropped an append that repeated a short one.
 - [mount-replaced-descriptor](bug-mount-replaced-descriptor.md): An append was stored twice after `dup2`.
 - [mount-size-after-rename](bug-mount-size-after-rename.md): The mount could not lower the kernel's size of a renamed file.
+- [mount-truncation-set-id-bits](bug-mount-truncation-set-id-bits.md): A truncation kept set-ID bits that another host had set.
 - [mount-untraceable-callers](bug-mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
 - [mpiio-collective-order](bug-mpiio-collective-order.md): Collective accesses took effect out of order.
 - [mpiio-failed-commits](bug-mpiio-failed-commits.md): A failed MPI-IO commit was reported to the wrong call.
 - [mpiio-known-size](bug-mpiio-known-size.md): A short MPI-IO read zeroed the rest of its buffer.
+- [mpiio-overwritten-request](bug-mpiio-overwritten-request.md): An earlier collective write silently replaced a non-blocking one.
 - [mpiio-path-resolution](bug-mpiio-path-resolution.md): MPI-IO used another file than the mount showed.
 - [mpiio-preallocate](bug-mpiio-preallocate.md): `MPI_File_preallocate` truncated concurrent writes.
+- [mpiio-write-after-wait](bug-mpiio-write-after-wait.md): A write after a completed wait aborted an MPI job.
+- [narrow-checkpoints](bug-narrow-checkpoints.md): Retained checkpoints stayed narrow, or stayed out of the archive.
 - [narrow-rewrites](bug-narrow-rewrites.md): Rewritten stripes stayed narrow.
 - [netcdf-boolean-enum](bug-netcdf-boolean-enum.md): An import stored the missing elements of an enum as true.
 - [netcdf-complex-compound](bug-netcdf-complex-compound.md): An export lost a compound type with the members `r` and `i`.
@@ -226,7 +265,12 @@ Models found these, as testers or by reading.
 - [netcdf-stale-descriptions](bug-netcdf-stale-descriptions.md): A NetCDF manifest was trusted too much, and an export record too little.
 - [old-index-replicas](bug-old-index-replicas.md): Old index replicas rolled a group back.
 - [old-voters](bug-old-voters.md): Old voters started a pool service.
+- [opposite-renames](bug-opposite-renames.md): Opposite renames of piped files timed out.
+- [overwritten-column](bug-overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
+- [overwritten-strings](bug-overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
+- [partial-link-faults](bug-partial-link-faults.md): Link faults that the tunnel did not bypass.
+- [paused-exclusion](bug-paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
 - [paused-owner](bug-paused-owner.md): A paused owner blocked lookups of variables.
 - [pnetcdf-symbolic-binding](bug-pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
@@ -234,12 +278,19 @@ Models found these, as testers or by reading.
 - [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
 - [python-blocks-of-threads](bug-python-blocks-of-threads.md): One thread's `with` block changed the calls of others.
 - [python-error-read-as-absence](bug-python-error-read-as-absence.md): Python mappings took failures for missing items.
+- [python-type-conversions](bug-python-type-conversions.md): Four implicit conversions changed or refused values.
 - [python-writer-interrupts](bug-python-writer-interrupts.md): Ctrl-C let a checkpoint commit wrong values.
 - [quota-own-intents](bug-quota-own-intents.md): A quota counted a write against itself.
 - [read-existence-check](bug-read-existence-check.md): Reads took one validated epoch for an interval.
+- [recovery-with-retired-seeds](bug-recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
 - [refused-define](bug-refused-define.md): A refused define had effects.
+- [refused-writes-fill-pool](bug-refused-writes-fill-pool.md): Writes beyond a quota filled the pool.
+- [removed-disk-stops-writes](bug-removed-disk-stops-writes.md): Draining or unlisting a disk stopped all writes.
 - [rename-and-queued-writes](bug-rename-and-queued-writes.md): A rename skipped queued writes, or hid their failure.
+- [renamed-cluster](bug-renamed-cluster.md): `cluster stop` missed the servers of a renamed directory.
+- [repeated-punches](bug-repeated-punches.md): Repeated punches of one dkey stopped the pool.
 - [repeated-slab](bug-repeated-slab.md): A get left elements unread after a repeated put.
+- [replaced-data-directory](bug-replaced-data-directory.md): Writes went to a data directory that had been replaced.
 - [replaced-log-file](bug-replaced-log-file.md): Writes went to a file that had been replaced.
 - [replacement-results](bug-replacement-results.md): Wrong results of replacements and creations.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
@@ -247,27 +298,43 @@ Models found these, as testers or by reading.
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
 - [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
 - [revocation-in-wrong-pool](bug-revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
+- [rollback-copies-index](bug-rollback-copies-index.md): A rollback doubled the index memory.
 - [rollback-restores-staging](bug-rollback-restores-staging.md): A rollback restored half of an unfinished replacement.
 - [rollback-starvation](bug-rollback-starvation.md): Deletions starved a rollback.
 - [scrub-count-too-early](bug-scrub-count-too-early.md): `pool scrub` printed too few corrupt fragments.
 - [scrub-waits-for-down-server](bug-scrub-waits-for-down-server.md): `pool scrub` waited for a paused server for ever.
 - [second-election](bug-second-election.md): A cold start sometimes had no leader for 7 s.
+- [second-failed-disk](bug-second-failed-disk.md): A second server with a failed disk stopped all writes.
 - [sequential-file-writes](bug-sequential-file-writes.md): Sequential writes left holes.
+- [sequential-stop](bug-sequential-stop.md): A pool that was stopped server by server needed the last three to start.
+- [server-impersonation](bug-server-impersonation.md): A holder of a credential could impersonate a server.
+- [server-removal](bug-server-removal.md): Accepted changes of the pool map ended a quorum or a tolerance.
 - [shared-attribute-list](bug-shared-attribute-list.md): A list attribute was shared with the reader's cache.
 - [shared-dask-keys](bug-shared-dask-keys.md): Different datasets shared their Dask tasks.
 - [signal-handler-reentry](bug-signal-handler-reentry.md): `exit` and `rename` in a signal handler hung.
 - [silent-loss-in-recovery](bug-silent-loss-in-recovery.md): `pool recover` lost changes silently.
 - [silent-rack](bug-silent-rack.md): A silent rack failed checkpoints and new clients.
 - [skipped-sync-undetected](bug-skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.
+- [snapshots-stop-other-containers](bug-snapshots-stop-other-containers.md): One container's snapshots stopped the others.
+- [split-after-recovery](bug-split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
 - [stale-file-reads](bug-stale-file-reads.md): File reads missed acknowledged writes.
 - [stale-handle-starvation](bug-stale-handle-starvation.md): Deletions of other arrays starved a long write.
+- [status-tolerance](bug-status-tolerance.md): `status` tolerated more failures than the pool did.
+- [suspended-put](bug-suspended-put.md): A suspended put was taken for a dead one.
 - [suspension-refuses-reads](bug-suspension-refuses-reads.md): A stall of writes made data unreadable.
 - [two-wrong-clocks](bug-two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unallocated-reserve](bug-unallocated-reserve.md): A full file system stopped a pool or a start.
+- [unavailable-beginning](bug-unavailable-beginning.md): A beginning that reported no change had fenced the running job.
+- [unfenced-aborted-attempt](bug-unfenced-aborted-attempt.md): An aborted attempt wrote into its successor.
 - [unfinished-writers](bug-unfinished-writers.md): A missing rank counted as finished.
+- [unlisted-credentials](bug-unlisted-credentials.md): Working credentials were not listed.
 - [unmonitored-disk](bug-unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
 - [unsafe-membership-changes](bug-unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
+- [values-fill-shared-index](bug-values-fill-shared-index.md): A container with a quota exhausted the index memory.
 - [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
+- [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.
+- [wrong-server](bug-wrong-server.md): Another process answered in a server's place.
+- [xarray-leases](bug-xarray-leases.md): Retention deleted the checkpoints of open datasets.
 - [xarray-masked-as-nan](bug-xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
 - [xarray-vectorized-point](bug-xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
 - [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
@@ -276,3 +343,4 @@ Models found these, as testers or by reading.
 - [zarr-prefix-listing](bug-zarr-prefix-listing.md): A Zarr array's size included other arrays.
 - [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
+- [zarr-url-conflicts](bug-zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
