@@ -186,6 +186,7 @@ Models found these, as testers or by reading.
 - [default-base](bug-default-base.md): An attempt's base was guessed, refused or deleted.
 - [deleted-ancestor](bug-deleted-ancestor.md): A repeated step skipped its deleted base.
 - [deleted-attempt-commits](bug-deleted-attempt-commits.md): An attempt committed after its deletion.
+- [deleted-base-after-restart](bug-deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
 - [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.
 - [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.
@@ -334,6 +335,7 @@ Models found these, as testers or by reading.
 - [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
 - [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.
 - [wrong-server](bug-wrong-server.md): Another process answered in a server's place.
+- [xarray-copies-share-lease](bug-xarray-copies-share-lease.md): Unpickled xarray datasets can lose their lease.
 - [xarray-leases](bug-xarray-leases.md): Retention deleted the checkpoints of open datasets.
 - [xarray-masked-as-nan](bug-xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
 - [xarray-vectorized-point](bug-xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.

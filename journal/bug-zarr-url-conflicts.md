@@ -19,3 +19,6 @@ the keys move and end with the directory. The stored files are unchanged.
 fsspec transaction. Reads are not. A program that edits a chunk's file in place is not detected.
 
 **Tests.** `test_zarr_urls.py`, five of whose tests failed before. `test_zarr.py` and `test_zarr_transactions.py` run on both stores.
+
+A model, as a tester, then found that the inherited `clear` stopped after one subdirectory. It is now a deletion of the root
+(`zarr_url_clear_leaves_keys`). A quota still refuses a shrink's document (`zarr_url_frees_nothing_above_quota`, open).

@@ -14,3 +14,14 @@ The first two rows have 216 rank processes, 36 servers and 7.7 GiB. The others a
 | sequential file read of 4 KiB | 0.013 to 0.019 ms | 0.45 to 0.53 ms | each latest read makes a lookup |
 
 No fix was timed alone, and none on limited links.
+
+The main job at c11a7e3, by the same method:
+
+| operation | 0.4.0 | with the fixes |
+|---|---|---|
+| checkpoint of 216 ranks on 36 servers | 3.4 to 3.7 s | 3.3 to 3.9 s |
+| its restart on 125 ranks | 3.2 to 3.5 s | 3.0 to 3.2 s |
+| checkpoint of 512 ranks on 512 servers, 8.1 GiB | 4.2 to 4.5 s | 4.9 to 5.4 s |
+| its restart on 343 ranks | 3.6 to 4.0 s | 3.6 to 4.4 s |
+
+Likely causes on 512 servers are a signature per connection, and a snapshot's additional round to all groups.

@@ -35,6 +35,9 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
     def __repr__(self) -> str:
         return f"DirectoryStore({self._file_system.unstrip_protocol(self.path)!r}, epoch={self.epoch})"
 
+    async def clear(self) -> None:
+        await self.delete_dir("")
+
     def _get_location(self) -> Hashable:
         return self.container._handle, self._root
 
