@@ -251,6 +251,7 @@ Models found these, as testers or by reading.
 - [mount-size-after-rename](bug-mount-size-after-rename.md): The mount could not lower the kernel's size of a renamed file.
 - [mount-truncation-set-id-bits](bug-mount-truncation-set-id-bits.md): A truncation kept set-ID bits that another host had set.
 - [mount-untraceable-callers](bug-mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
+- [moved-data-directory](bug-moved-data-directory.md): A server writes to a data directory that was moved away.
 - [mpiio-collective-order](bug-mpiio-collective-order.md): Collective accesses took effect out of order.
 - [mpiio-failed-commits](bug-mpiio-failed-commits.md): A failed MPI-IO commit was reported to the wrong call.
 - [mpiio-known-size](bug-mpiio-known-size.md): A short MPI-IO read zeroed the rest of its buffer.
