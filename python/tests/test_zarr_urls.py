@@ -82,3 +82,18 @@ def test_write_through_a_cache_is_refused(run: epochstore.Run) -> None:
     result = run_program(run, "import zarr\nzarr.open_group(f'simplecache::{url}')['a'][0] = 2")
     assert "could undo another writer's" in result.stderr
     assert array[0] == 1
+
+
+@pytest.mark.xfail(reason="keys are decoded as UTF-8", raises=UnicodeDecodeError, strict=True)
+def test_overwrite_removes_file_with_non_utf8_name(run: epochstore.Run) -> None:
+    open_group(run)
+    FileSystem(run).pipe_file(os.fsdecode(b"data.zarr/\xff"), b"1")
+    open_group(run, mode="w")
+    assert FileSystem(run).ls("data.zarr", detail=False) == ["/data.zarr/zarr.json"]
+
+
+@pytest.mark.xfail(reason="the root must be a directory", raises=NotADirectoryError, strict=True)
+def test_overwrite_replaces_regular_file(run: epochstore.Run) -> None:
+    FileSystem(run).pipe_file("data.zarr", b"1")
+    open_group(run, mode="w")
+    assert FileSystem(run).ls("data.zarr", detail=False) == ["/data.zarr/zarr.json"]
