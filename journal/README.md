@@ -271,6 +271,7 @@ Models found these, as testers or by reading.
 - [overwritten-column](bug-overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-strings](bug-overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
+- [oversized-write-ends-window](bug-oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
 - [partial-link-faults](bug-partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [paused-exclusion](bug-paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.

@@ -11,7 +11,7 @@ A holder that refuses a store has a leader do so, by `EndHistoryWindow`. The cli
 
 **Rejected.** Holders asking for a horizon at their clock's time, which no group has closed.
 
-**Cost.** A refused write ends the container's history window even if it still does not fit afterwards, unless it exceeds the whole quota.
+**Cost.** A refused write ended the history window even if it did not fit afterwards, until [a later fix](bug-oversized-write-ends-window.md).
 If reclamation takes over 5 s, the first write still fails.
 
 **Tests.** The case `deleted_data_fills_quota`.

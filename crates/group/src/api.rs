@@ -181,6 +181,13 @@ pub enum Action {
     /// This host began or stopped serving the group, or its members changed, or its index may have stripes to rewrite
     /// or has made memory short.
     GroupChanged(GroupId),
+    /// A quota has refused a write that may fit after the end of the history window.
+    QuotaRefused {
+        /// The container.
+        container: ContainerId,
+        /// The bytes of the write's fragments.
+        write_bytes: u64,
+    },
     /// A peer has this map version, so the driver should fetch it.
     RequireMap(MapVersion),
     /// A group has state from this pool time, so all servers should continue from at least there.

@@ -242,6 +242,12 @@ impl GroupIndex {
     pub fn get_usage(&self, container: ContainerId, retention: Option<&Retention>) -> ContainerUsage {
         self.read_container(container, |state| state.get_usage(container, retention))
     }
+
+    /// Returns the bytes of fragments that `container` needs at full width for its latest state and the ascending `pins`.
+    /// The work is bounded, and old versions beyond that bound count as retained.
+    pub fn estimate_retained_bytes(&self, container: ContainerId, pins: &[Epoch]) -> u64 {
+        self.read_container(container, |state| state.estimate_retained_bytes(container, pins))
+    }
 }
 
 /// Aggregation.

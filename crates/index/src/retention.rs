@@ -4,6 +4,7 @@
 //! H1, only what ended in (H0, H1] can become invisible. When pin P is removed, only what ended between P and the next
 //! readable epoch can. Each such range is a sweep, so the cost does not depend on how much other pins retain.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use epochstore_protocol::{ContainerId, ContainerUsage, Epoch, Retention, StripeLocation, Threshold, define_threshold};
@@ -11,13 +12,17 @@ use epochstore_protocol::{ContainerId, ContainerUsage, Epoch, Retention, StripeL
 use crate::container::Container;
 use crate::coverage::count_covered_bytes;
 use crate::expiry::{Expiry, PunchScope, Subject, Sweep};
-use crate::piece::{Footprint, LAST_EPOCH};
+use crate::piece::{Filter, Footprint, LAST_EPOCH};
+use crate::stripe::ExtentRef;
+use crate::value_table::Version;
 use crate::waste::clamp_data_count;
 
 /// The count of entries that one step examines.
 const STEP_ENTRY_COUNT: Threshold<usize> = define_threshold!(2048, 2..=16);
 /// More sweeps than this are replaced by one that covers them all.
 const SWEEP_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
+/// Upper bound of the entries that one estimate of the retained bytes examines.
+const ESTIMATE_ENTRY_COUNT_MAX: usize = 1 << 18;
 
 impl Container {
     pub fn has_retention_work(&self, retention: &Retention, data_count_max: u8) -> bool {
@@ -82,6 +87,54 @@ impl Container {
             stored_bytes: self.stripes.waste.stored_bytes + self.archive.totals.stored_bytes,
             pending_aggregation_epoch: pending_epochs.into_iter().flatten().min(),
         }
+    }
+
+    pub fn estimate_retained_bytes(&self, container: ContainerId, pins: &[Epoch]) -> u64 {
+        let usage = self.get_usage(container, None);
+        let live_bytes = usage.live_bytes.saturating_sub(self.count_unpinned_history_bytes(pins));
+        self.stripes.waste.get_ideal_bytes(live_bytes).min(usage.stored_bytes)
+    }
+
+    /// Returns the live bytes of versions that ended above the horizon, which neither `pins` nor the latest state see.
+    fn count_unpinned_history_bytes(&self, pins: &[Epoch]) -> u64 {
+        let is_retained = |start: Epoch, end: Epoch| {
+            pins.get(pins.partition_point(|&pin| pin < start)).copied().unwrap_or(LAST_EPOCH) < end
+        };
+        let get_live_bytes = |extent: &ExtentRef| u64::from(self.stripes.get_extent(*extent).live_bytes);
+        let (mut examined_extents, mut examined_keys) = (BTreeSet::new(), BTreeSet::new());
+        let (mut byte_count, mut examined_count) = (0, 0);
+        for (end, subject) in self.expiries.range((self.retention.horizon, Subject::Sections)..) {
+            examined_count += 1;
+            match subject {
+                _ if examined_count > ESTIMATE_ENTRY_COUNT_MAX => break,
+                // A tombstone starts at its end, and has no extent.
+                Subject::ExtentPiece { chunk_slot, start, bounds, .. } if start < end => {
+                    for piece in self.chunks.slab[*chunk_slot].find_pieces(&Filter::select_visible(bounds, *start)) {
+                        if examined_extents.insert(piece.extent) {
+                            let (mut pieces, search_count) = self.find_pieces_of_extent(piece.extent);
+                            pieces.retain(|piece| is_retained(piece.footprint.start, piece.footprint.end));
+                            byte_count += get_live_bytes(&piece.extent).saturating_sub(count_covered_bytes(pieces));
+                            examined_count += search_count;
+                        }
+                    }
+                }
+                Subject::Version(key) if examined_keys.insert(key) => {
+                    let Some(versions) = self.values.versions.get(key) else { continue };
+                    let ends = versions.iter().skip(1).map(|version| version.epoch).chain([Epoch::MAX]);
+                    let retained = versions.iter().zip(ends).filter(|(version, end)| is_retained(version.epoch, *end));
+                    // After a rollback, several versions share an extent.
+                    let mut extents =
+                        BTreeSet::from_iter(versions.iter().flat_map(Version::get_slices).map(|slice| slice.extent));
+                    for slice in retained.flat_map(|(version, _)| version.get_slices()) {
+                        extents.remove(&slice.extent);
+                    }
+                    byte_count += extents.iter().map(get_live_bytes).sum::<u64>();
+                    examined_count += versions.len();
+                }
+                _ => {}
+            }
+        }
+        byte_count
     }
 
     pub fn has_pending_expiries(&self, retention: &Retention, is_due: impl Fn(Epoch) -> bool) -> bool {

@@ -152,7 +152,8 @@ impl WasteTracker {
         std::iter::once(&self.inline_tier).chain(indexes.map(|index| &self.tiers[index]))
     }
 
-    fn get_ideal_bytes(&self, live_bytes: u64) -> u64 {
+    /// Returns the bytes of the fragments of full-width stripes with `live_bytes`.
+    pub fn get_ideal_bytes(&self, live_bytes: u64) -> u64 {
         live_bytes + live_bytes * PARITY_FRAGMENT_COUNT as u64 / u64::from(self.data_count_max)
     }
 

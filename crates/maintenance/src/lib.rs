@@ -55,8 +55,8 @@ use std::time::Duration;
 use epochstore_group::{LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, RepairOrder, RepairReply, ReplicaKey, Result,
-    RetentionPressure, ServerId, ServerInstance, StripeLocation, StripeScope,
+    Catalog, ContainerId, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, RepairOrder, RepairReply,
+    ReplicaKey, Result, RetentionPressure, ServerId, ServerInstance, StripeLocation, StripeScope,
 };
 use epochstore_session::Session;
 use epochstore_storage::Target;
@@ -229,9 +229,9 @@ impl Maintenance {
         self.context.client_activity.record_refusal(copy.fragment.stripe.client);
     }
 
-    /// Notes that the quota of a container has refused a store.
-    pub fn handle_quota_refusal(&self, scope: StripeScope) {
-        self.context.quota_refusals.record_refusal(scope);
+    /// Notes that the quota of `container` has refused a write of `write_bytes`.
+    pub fn handle_quota_refusal(&self, container: ContainerId, write_bytes: u64) {
+        self.context.quota_refusals.record_refusal(container, write_bytes);
     }
 
     /// Notes that a leader has deleted the fragments of freed stripes.

@@ -59,9 +59,18 @@ pub enum GroupRequest {
         /// The commit.
         id: CommitId,
     },
-    /// Reports that the container's quota has refused a write. Answered at once by [`GroupReply::Epoch`], with the
-    /// group's last applied epoch.
+    /// Has all groups drop the container's old versions. Answered at once by [`GroupReply::Epoch`], with the group's last
+    /// applied epoch.
     EndHistoryWindow(ContainerId),
+    /// Reports that a quota has refused a write. Answered like `EndHistoryWindow`.
+    ReportQuotaRefusal {
+        /// The container.
+        container: ContainerId,
+        /// The bytes of the write's fragments.
+        write_bytes: u64,
+    },
+    /// Answered at once by [`GroupReply::RetainedBytes`].
+    EstimateRetainedBytes(ContainerId),
 }
 
 /// The answer to a [`GroupRequest`].
@@ -85,6 +94,8 @@ pub enum GroupReply {
     },
     /// Whether the group has yet to drop the versions of a deleted snapshot, or others whose history window has ended.
     IsReclaiming(bool),
+    /// The bytes of fragments that the group would keep of a container after the end of its history window.
+    RetainedBytes(u64),
 }
 
 /// A request to a server. Those with a `map_version` are refused if it is older than the server's.

@@ -34,7 +34,7 @@ impl Quota {
     }
 
     /// Returns whether a refused write of `byte_count` bytes could fit if the history window ended, which the usage
-    /// alone may not bring about.
+    /// alone may not bring about. Whether it would fit depends on what the groups retain.
     pub fn is_reclamation_useful(self, byte_count: u64) -> bool {
         byte_count <= self.limit_bytes && self.get_retention_pressure() < RetentionPressure::Severe
     }

@@ -258,6 +258,9 @@ impl GroupDriver {
             Action::RaisePoolTime(time) => self.context.view.node.raise_time(time),
             Action::StripesFreed { scope, stripes } => self.context.maintenance.handle_stripes_freed(scope, stripes),
             Action::GroupChanged(group) => self.context.maintenance.handle_group_changed(group),
+            Action::QuotaRefused { container, write_bytes } => {
+                self.context.maintenance.handle_quota_refusal(container, write_bytes);
+            }
         }
     }
 

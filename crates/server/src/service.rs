@@ -113,7 +113,7 @@ impl Service for ServerService {
                 && let Err(error) = quota.check_write(&catalog, scope.container, *write_bytes)
             {
                 if quota.is_reclamation_useful(*write_bytes) {
-                    self.get_data_plane()?.maintenance.handle_quota_refusal(*scope);
+                    self.get_data_plane()?.maintenance.handle_quota_refusal(scope.container, *write_bytes);
                 }
                 return Err(error);
             }

@@ -109,6 +109,8 @@ fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
         GroupRequest::FindGarbage { .. } => ("finding garbage", Right::Serve),
         GroupRequest::CheckReclamation => ("checking for reclaimable space", Right::Serve),
         GroupRequest::EndHistoryWindow(_) => ("ending a history window", Right::Serve),
+        GroupRequest::ReportQuotaRefusal { .. } => ("reporting a refused write", Right::Serve),
+        GroupRequest::EstimateRetainedBytes(_) => ("estimating retained bytes", Right::Serve),
         GroupRequest::Expire(_) => ("advancing the expiry fence", Right::Serve),
     }
 }

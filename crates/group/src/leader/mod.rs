@@ -199,6 +199,17 @@ impl Leader {
                 context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));
                 Ok(())
             }
+            GroupRequest::ReportQuotaRefusal { container, write_bytes } => {
+                context.actions.push_back(Action::QuotaRefused { container, write_bytes });
+                context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));
+                Ok(())
+            }
+            GroupRequest::EstimateRetainedBytes(container) => {
+                let pins = context.get_container(container).map_or(&[][..], |record| &record.retention.pins);
+                let retained_bytes = self.replica.state.index.estimate_retained_bytes(container, pins);
+                context.send_reply(token, Ok(GroupReply::RetainedBytes(retained_bytes)));
+                Ok(())
+            }
             GroupRequest::Expire(generation) => {
                 self.expire_early(generation, context);
                 context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));

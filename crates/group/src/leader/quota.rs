@@ -10,6 +10,7 @@ use std::time::Duration;
 use epochstore_protocol::{CatalogVersion, CommitId, ContainerId, Error, Quota, Result, UsageReport, sum_stored_bytes};
 
 use super::{Leader, LogPosition};
+use crate::Action;
 use crate::context::Context;
 
 /// Lower bound of the interval between the reports of small changes.
@@ -47,7 +48,7 @@ impl Leader {
         let used_bytes = quota.used_bytes.saturating_add(stored_bytes).saturating_sub(reported_bytes).max(stored_bytes);
         let result = Quota { used_bytes, ..quota }.check_write(&context.catalog, container, byte_count);
         if result.is_err() && quota.is_reclamation_useful(byte_count) {
-            self.end_history_window(container, context);
+            context.actions.push_back(Action::QuotaRefused { container, write_bytes: byte_count });
         }
         result
     }

@@ -124,7 +124,9 @@ pub fn build_read(epoch: ReadEpoch) -> GroupRequest {
 pub fn get_epoch(reply: GroupReply) -> Epoch {
     match reply {
         GroupReply::Epoch(epoch) | GroupReply::Read { epoch, .. } => epoch,
-        GroupReply::Garbage { .. } | GroupReply::IsReclaiming(_) => panic!("expected an epoch, got {reply:?}"),
+        GroupReply::Garbage { .. } | GroupReply::IsReclaiming(_) | GroupReply::RetainedBytes(_) => {
+            panic!("expected an epoch, got {reply:?}")
+        }
     }
 }
 

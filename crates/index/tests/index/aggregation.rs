@@ -34,6 +34,42 @@ fn rotating_checkpoints_frees_space_without_copying() {
 }
 
 #[test]
+fn estimated_retained_bytes_match_the_result_of_aggregation() {
+    let (mut driver, mut rng, mut pins) = (Driver::default(), StdRng::seed_from_u64(1), Vec::new());
+    for round in 0..200 {
+        for _ in 0..20 {
+            let key = ValueKey { object: ObjectId(8), dkey: "a".into(), akey: vec![rng.random_range(0..3)].into() };
+            match rng.random_range(0..20) {
+                0 if pins.last() != Some(&driver.last_epoch) => pins.push(driver.last_epoch),
+                1 => _ = driver.commit(&make_metadata_update(vec![Mutation::PunchObject(OBJECT)])),
+                2 => _ = driver.commit(&make_metadata_update(vec![Mutation::PunchValue(key)])),
+                3 if !pins.is_empty() => {
+                    let epoch = *pins.choose(&mut rng).unwrap();
+                    driver.commit(&make_metadata_update(vec![Mutation::Rollback { object: None, epoch }]));
+                }
+                4..8 => {
+                    driver.last_sequence += 1;
+                    let stripe = make_stripe(driver.last_sequence, 64 * KIB);
+                    let slice = StripeSlice { stripe: stripe.id, range: Span::from_bounds(0, 64 * KIB) };
+                    let value = Value { data: ValueData::Striped(vec![slice]), checksum: 0 };
+                    let writes = vec![vec![Mutation::PutValue { key, value }]];
+                    driver.commit(&make_update(CommitPart { group: GroupId(0), stripes: vec![stripe], writes }));
+                }
+                _ => _ = driver.write(&[make_region(0, &[(rng.random_range(0..MIB), rng.random_range(1..MIB))])]),
+            }
+        }
+        let estimated_bytes = driver.index.estimate_retained_bytes(CONTAINER, &pins);
+        driver.set_retention(driver.last_epoch, &pins);
+        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 16) {
+            driver.index.apply_retention(&step);
+        }
+        assert_eq!(estimated_bytes, driver.get_usage().live_bytes * 18 / 16, "round={round}");
+        pins.retain(|_| rng.random_bool(0.5));
+        driver.aggregate(&pins);
+    }
+}
+
+#[test]
 fn pending_work_is_reported_until_it_is_done() {
     let mut driver = Driver::default();
     let regions = [make_region(0, &[(0, MIB)])];

@@ -186,6 +186,8 @@ impl Cluster {
                 self.notifications.push((sender.server, Notification::StripesFreed(scope, stripes)));
             }
             Action::GroupChanged(group) => self.notifications.push((sender.server, Notification::GroupChanged(group))),
+            // No scenario sets a quota.
+            Action::QuotaRefused { .. } => {}
             Action::RaisePoolTime(floor) => self.raise_pool_time(floor),
             Action::RequireMap(_) => self.send_pool_state(sender.server),
         }

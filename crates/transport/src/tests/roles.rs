@@ -90,6 +90,8 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, Request::Sweep),
         (Server, group(GroupRequest::CheckReclamation)),
         (Server, group(GroupRequest::EndHistoryWindow(container))),
+        (Server, group(GroupRequest::ReportQuotaRefusal { container, write_bytes: 1 })),
+        (Server, group(GroupRequest::EstimateRetainedBytes(container))),
         (Server, group(GroupRequest::Expire(epochstore_protocol::Generation(1)))),
         (Server, create_fragment_request(FragmentRequest::Store(rebuilt_copy, 0))),
         (Server, create_fragment_request(FragmentRequest::Delete(vec![]))),
