@@ -9,12 +9,11 @@ returns the previous value. In the control the power loss follows 3 s later, whe
 
 import os
 import re
-import signal
 import time
 
 import epochstore
-from storage_support import IS_CONTROL, FaultyDisk, enter_mount_namespace, move_target
-from support import assert_equal, assert_true, describe_error, run_case, wait_until
+from storage_support import IS_CONTROL, FaultyDisk, cut_power, enter_mount_namespace, move_target
+from support import assert_equal, assert_true, describe_error, run_case
 
 OLD_VALUE, NEW_VALUE = b"old value " * 8, b"acknowledged value " * 8
 FLUSH_DELAY_MICROSECONDS = 200_000
@@ -22,24 +21,11 @@ READ_SECONDS = 30
 
 
 def write_before_power_loss(pool, disks, values):
-    pids = [pool.get_server_pid(index) for index in range(pool.server_count)]
     for disk in disks:
         disk.set_faults(flush_delay_microseconds=FLUSH_DELAY_MICROSECONDS, is_loss_total=1)
     values.put("dkey", "akey", NEW_VALUE)
     time.sleep(3 if IS_CONTROL else 0)
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    for disk in disks:
-        disk.set_faults(is_power_lost=1)
-    for pid in pids:
-        os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not any(map(pool.is_server_running, range(pool.server_count))), timeout_seconds=10)
-    for disk in disks:
-        assert_true(disk.unmount_file_system(), "unexpected failure of an unmount")
-        # The loop device is detached after the unmount, and may still send requests.
-        time.sleep(0.5)
-        disk.clear_faults()
-        disk.mount_file_system()
+    cut_power(pool, disks)
 
 
 def flip_value_copies(directories):

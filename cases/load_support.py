@@ -1,0 +1,177 @@
+"""A seeded load of data and catalog changes that records its acknowledgments, and its verification after a crash.
+
+The stored pools of `upgrade_support.py` contain this load, so the data of an existing workload must not change.
+"""
+
+import itertools
+import os
+import random
+import subprocess
+import sys
+import threading
+from collections import Counter
+from pathlib import Path
+
+import numpy
+
+import epochstore
+from support import assert_equal, assert_true, list_complete_steps, wait_until
+
+CHUNK_BYTES = 16 << 20
+
+
+class Workload:
+    """Sequential operations in the container `name`, which is also their seed. The last one may be unacknowledged."""
+
+    def __init__(self, client: epochstore.Pool, name: str) -> None:
+        self.client, self.name, self.run = client, name, client.container(name)
+
+    def make_bytes(self, index: int, lengths: tuple[int, ...]) -> bytes:
+        """Return nonzero bytes that depend on their offset, but compress well."""
+        generator = random.Random(f"{self.name}/{type(self).__name__}/{index}")
+        offsets = numpy.arange(lengths[int(generator.random() * len(lengths))])
+        return ((int(generator.random() * 255) + offsets + offsets // 4099) % 255 + 1).astype("u1").tobytes()
+
+
+class CrossGroupWrites(Workload):
+    """Each operation writes to several chunks atomically."""
+
+    CHUNK_COUNT, LENGTHS = 4, (100, 9000, 200_000)
+
+    def list_offsets(self, index: int) -> list[int]:
+        return [(index * self.CHUNK_COUNT + chunk) * CHUNK_BYTES for chunk in range(self.CHUNK_COUNT)]
+
+    def run_operation(self, index: int) -> None:
+        data = self.make_bytes(index, self.LENGTHS)
+        array = self.run.open_array(type(self).__name__, create=True)
+        array.write_many((offset, data) for offset in self.list_offsets(index))
+
+    def verify_operations(self, acknowledged_count: int) -> None:
+        array = self.run.open_array(type(self).__name__)
+        for index in range(acknowledged_count + 1):
+            expected = self.make_bytes(index, self.LENGTHS)
+            pieces = {bytes(array.read(offset, len(expected)).value) for offset in self.list_offsets(index)}
+            is_aborted = index == acknowledged_count and not any(map(any, pieces))
+            assert_true(is_aborted or pieces == {expected}, f"{self.name}: array write {index} has wrong bytes")
+
+
+class InlineCrossGroupWrites(CrossGroupWrites):
+    """These writes have no fragments, so one is nearly always between its first intent and its last resolution."""
+
+    CHUNK_COUNT, LENGTHS = 12, (64,)
+
+
+class Values(Workload):
+    LENGTHS = (10, 1000, 30_000)
+
+    def run_operation(self, index: int) -> None:
+        self.run.open_object(1).put(str(index), "akey", self.make_bytes(index, self.LENGTHS))
+
+    def verify_operations(self, acknowledged_count: int) -> None:
+        for index in range(acknowledged_count + 1):
+            entry = self.run.open_object(1).get(str(index), "akey").value
+            assert_true(
+                bytes(entry.value) == self.make_bytes(index, self.LENGTHS) if entry else index == acknowledged_count,
+                f"{self.name}: value {index} is missing or wrong",
+            )
+
+
+class Checkpoints(Workload):
+    LENGTHS = (64, 400_000)
+
+    def run_operation(self, index: int) -> None:
+        values = numpy.frombuffer(self.make_bytes(index, self.LENGTHS), "u1")
+        with self.run.begin_checkpoint(index) as checkpoint:
+            checkpoint.define("field", values.shape, "u1")[:] = values
+
+    def verify_operations(self, acknowledged_count: int) -> None:
+        steps = list_complete_steps(self.run)
+        assert_equal(set(steps) - {acknowledged_count}, set(range(acknowledged_count)), f"{self.name}: steps")
+        for step in steps:
+            with self.run.open_checkpoint(step=step) as checkpoint:
+                is_equal = checkpoint["field"][:].tobytes() == self.make_bytes(step, self.LENGTHS)
+            assert_true(is_equal, f"{self.name}: step {step} has wrong values")
+
+
+class Snapshots(Workload):
+    """Each operation overwrites one value, and takes a snapshot."""
+
+    def run_operation(self, index: int) -> None:
+        self.run.open_object(2).put("dkey", "akey", str(index).encode())
+        self.run.create_snapshot(f"snapshot-{index}")
+
+    def verify_operations(self, acknowledged_count: int) -> None:
+        for index in range(acknowledged_count):
+            entry = self.run.open_object(2).get("dkey", "akey", snapshot=f"snapshot-{index}").value
+            assert_equal(entry and int(bytes(entry.value)), index, f"{self.name}: value in snapshot {index}")
+
+
+class Containers(Workload):
+    """Every third operation deletes the container of the one before it. The others create one."""
+
+    def run_operation(self, index: int) -> None:
+        if index % 3 == 2:
+            self.client.delete_container(f"{self.name}-child-{index - 1}")
+        else:
+            self.client.container(f"{self.name}-child-{index}", create=True)
+
+    def verify_operations(self, acknowledged_count: int) -> None:
+        prefix = f"{self.name}-child-"
+        actual = {int(name.removeprefix(prefix)) for name in self.client.list_containers() if name.startswith(prefix)}
+        expected = [
+            {index for index in range(count) if index % 3 == 0 or (index % 3 == 1 and index == count - 1)}
+            for count in (acknowledged_count, acknowledged_count + 1)
+        ]
+        assert_true(actual in expected, f"{self.name}: containers: expected one of {expected}, got {actual}")
+
+
+WORKLOAD_TYPES = (CrossGroupWrites, InlineCrossGroupWrites, Values, Checkpoints, Snapshots, Containers)
+
+
+class LoadProcess:
+    """A client process that creates the container `name`, and runs all workloads concurrently."""
+
+    def __init__(self, name: str) -> None:
+        self.output_path = Path(f"{name}.acknowledged")
+        with open(self.output_path, "a") as output_file:
+            self.process = subprocess.Popen([sys.executable, __file__, name], stdout=output_file)
+
+    def count_acknowledgments(self) -> Counter[str]:
+        return Counter(self.output_path.read_text().split())
+
+    def wait_for_acknowledgments(self, count: int) -> None:
+        has_count = wait_until(
+            lambda: all(self.count_acknowledgments()[workload.__name__] >= count for workload in WORKLOAD_TYPES), 120
+        )
+        assert_true(has_count, f"expected {count} acknowledgments per workload, got {self.count_acknowledgments()}")
+
+    def kill_process(self) -> Counter[str]:
+        """Return the final count of acknowledged operations of each workload."""
+        self.process.kill()
+        self.process.wait()
+        return self.count_acknowledgments()
+
+
+def verify_loads(counts_by_name: dict[str, Counter[str]]) -> None:
+    client = epochstore.connect()
+    for name, counts in counts_by_name.items():
+        for workload_type in WORKLOAD_TYPES:
+            workload_type(client, name).verify_operations(counts[workload_type.__name__])
+
+
+def run_workload(workload: Workload) -> None:
+    for index in itertools.count():
+        workload.run_operation(index)
+        os.write(sys.stdout.fileno(), f"{type(workload).__name__}\n".encode())
+
+
+def start_workloads(name: str) -> None:
+    client = epochstore.connect()
+    client.container(name, create=True)
+    for workload_type in WORKLOAD_TYPES:
+        threading.Thread(target=run_workload, args=[workload_type(client, name)]).start()
+
+
+if __name__ == "__main__":
+    start_workloads(sys.argv[1])
+    threading.Event().wait()
