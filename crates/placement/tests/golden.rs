@@ -40,3 +40,25 @@ fn stripes_map_to_the_released_targets() {
     let locate = |sequence| locate_target(StripeId { generation: Generation(7), client: 8, sequence }, 16);
     assert_eq!([1, 2, 3].map(locate), [12, 9, 12]);
 }
+
+/// The code of 0.4.0 computed the expected checksums.
+#[test]
+fn layouts_in_every_server_state_are_those_of_format_4() {
+    use ServerState::{Down, Draining, Excluded, Recovered, Returning, Slow, SlowBackup, Up};
+    let pools = [(5, 5, 0), (20, 20, 0), (36, 36, 9), (5, 6, 0), (6, 10, 0), (5, 24, 0), (6, 27, 9), (480, 512, 16)];
+    let checksums = pools.map(|(initial_count, server_count, domain_count)| {
+        let mut servers = Vec::new();
+        for state in [Up, Down, Draining, Excluded, Slow, SlowBackup, Recovered, Returning] {
+            let mut map = create_map(initial_count, server_count, domain_count);
+            for index in [2, server_count - 1] {
+                map.servers[index].state = state;
+                servers.extend(compute_layouts(&map).into_iter().map(|layout| (layout.members, layout.replicas)));
+            }
+        }
+        compute_crc32c(&encode(&servers))
+    });
+    assert_eq!(
+        checksums,
+        [352782600, 1202264585, 1102301714, 2251296099, 1634677044, 2549236650, 1059278395, 380881248]
+    );
+}
