@@ -309,4 +309,18 @@ mod tests {
             }
         }
     }
+
+    /// An expected failure: see the README's known issues.
+    #[tokio::test]
+    #[should_panic(expected = "the client accepted a server without the pool's signing key")]
+    async fn pool_file_without_public_key_detects_impersonation() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("pool.toml");
+        let credential = Credential::generate_pool().derive(Role::Administrator, None).unwrap();
+        crate::PoolFile { servers: Vec::new(), credential }.save(&path).unwrap();
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("public_key =", "#")).unwrap();
+        let credential = crate::PoolFile::load(&path).unwrap().credential;
+        let result = connect_to_holder(&credential, Some(credential.derive_signing_key())).await;
+        assert!(result.is_err(), "the client accepted a server without the pool's signing key");
+    }
 }

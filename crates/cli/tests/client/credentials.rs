@@ -187,6 +187,22 @@ async fn credential_of_a_lost_container_does_not_reach_a_new_one_with_its_id() {
     }
 }
 
+/// An expected failure: see the README's known issues. As after a restore, the credential predates the container with its id.
+#[tokio::test]
+#[should_panic(expected = "a credential without a container nonce opened a later container")]
+async fn derived_credential_does_not_reach_a_later_container() {
+    let cluster = start_cluster(5);
+    let PoolFile { servers, credential: issuer } = PoolFile::load(&cluster.get_pool_path()).unwrap();
+    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let mut next_id = administrator.create_container("first", Default::default()).await.unwrap().get_id();
+    next_id.0 += 1;
+    let path = cluster.get_pool_path().with_file_name("writer.toml");
+    PoolFile { servers, credential: issuer.derive(Role::ReadWrite(next_id), None).unwrap() }.save(&path).unwrap();
+    assert_eq!(administrator.create_container("storm", Default::default()).await.unwrap().get_id(), next_id);
+    let result = async { Pool::connect(&path).await?.open_container("storm").await }.await;
+    assert!(result.is_err(), "a credential without a container nonce opened a later container");
+}
+
 #[tokio::test]
 async fn unregistered_credential_is_listed_after_its_first_use() {
     let cluster = start_cluster(5);
