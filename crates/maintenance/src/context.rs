@@ -237,3 +237,6 @@ impl Context {
 pub(crate) fn create_response_error(server: ServerId, response: &Response) -> Error {
     Error::Malformed(format!("server {server} sent the unexpected response {response:?}"))
 }
+
+#[cfg(test)]
+mod tests;

@@ -97,7 +97,7 @@ pub(crate) mod tests {
         Placement::new(Arc::new(PoolMap { parameters, version: MapVersion(1), servers }))
     }
 
-    fn create_stripe(server_count: u32, data_count: u8) -> StripeLocation {
+    pub(crate) fn create_stripe(server_count: u32, data_count: u8) -> StripeLocation {
         let id = StripeId { generation: Generation(1), client: 2, sequence: 3 };
         let shape = StripeShape { payload_bytes: 100_000, data_count };
         let placement = create_placement(server_count, &[]);

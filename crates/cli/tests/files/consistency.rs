@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_client::Pool;
+use epochstore_client::{ContainerOptions, Error, ObjectId, Pool, ReadPosition};
 use epochstore_files::{AttributeChanges, Creator, File, FileError, FileSystem, NewNode, Node, OpenOptions};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -34,6 +34,34 @@ async fn two_clients_see_consistent_files() {
     check_sticky_directory(&trees[0]).await;
     check_open_after_removal(&trees[0]).await;
     check_rollback(&trees).await;
+}
+
+/// The groups that determine the file's size stay idle, so their latest epochs fall below the horizon of a group of the hole.
+#[tokio::test]
+async fn hole_is_readable_after_the_horizon_passes_the_size_epoch() {
+    let cluster = start_cluster(&build_cluster_options(6));
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let options = ContainerOptions { history_window: Duration::ZERO, ..Default::default() };
+    let container = pool.create_container("files", options).await.unwrap();
+    let object = container.open_object(ObjectId(1)).unwrap();
+    let tree = FileSystem::open(container, None, Default::default()).await.unwrap();
+    let (file, mut expected) = (tree.open_path(b"sparse", SMALL_CHUNKS).await.unwrap(), vec![1]);
+    file.write_through(0, &expected).await.unwrap();
+    // Each of the 12 groups has one chunk. A read of the first chunk would raise the epoch of its group.
+    let chunk_bytes = SMALL_CHUNKS.chunk_bytes.unwrap() as usize;
+    expected.resize(12 * chunk_bytes - 1, 0);
+    file.set_size(expected.len() as u64).await.unwrap();
+    for dkey in [b"a", b"b", b"c"] {
+        let old_position = ReadPosition::Epoch(object.put(dkey, b"akey", "old").await.unwrap());
+        object.put(dkey, b"akey", "new").await.unwrap();
+        let wait_for_horizon = async {
+            while !matches!(object.get(dkey, b"akey", &old_position).await, Err(Error::EpochReclaimed { .. })) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), wait_for_horizon).await.unwrap();
+        assert_read(&file, &expected, chunk_bytes, 11 * chunk_bytes).await;
+    }
 }
 
 async fn open_handles(trees: &[FileSystem; 2], path: &[u8]) -> [File; 2] {
