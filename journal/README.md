@@ -143,6 +143,9 @@ current ones.
 - [simulator](simulator.md): deterministic simulation, model checks, and the protocol faults that they found.
 - [history-checker](history-checker.md): checking what real clients observe while real servers fail.
 - [independent-check](independent-check.md): every promise, a separately written checker, and what it found.
+- [power-loss-cases](power-loss-cases.md): torn blocks and lost directory entries under real servers on one host.
+- [killed-pool-fixtures](killed-pool-fixtures.md): upgrades of pools that 0.4.0 left in a crash.
+- [regression-seeds](regression-seeds.md): the simulator's failed seeds, its changed checks, and four fixes that had no test.
 - [file-damage](file-damage.md): damage to any file, full file systems, and fuzzing.
 - [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.
 - [simulating-production-clients](simulating-production-clients.md): one paused runtime per simulated process, and the faults that it found.

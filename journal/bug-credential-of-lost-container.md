@@ -17,3 +17,4 @@ Refusing all unregistered credentials breaks programs that derive their own.
 its own. Credentials of 0.4.0, and those of `Credential::derive`, have no nonce and keep the old chance.
 
 **Tests.** `credential_of_a_lost_container_does_not_reach_a_new_one_with_its_id`.
+`derived_credential_does_not_reach_a_later_container` is expected to fail.

@@ -16,3 +16,4 @@ new epochs.
 **Cost.** None. Values and changed chunks are still copied, so a rollback of those can exceed the reserve.
 
 **Tests.** `a_rollback_copies_no_unchanged_chunk`, and the case `k29_rollback_exceeds_index_memory`.
+The case `rollback_of_changed_chunks_exceeds_memory` is expected to fail.

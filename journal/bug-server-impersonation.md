@@ -16,3 +16,4 @@ and passes it to the credentials that it creates. Adding the line to the file pr
 **Cost.** One signature and one verification for each connection of a client. Connections between servers have neither.
 
 **Tests.** `holder_of_a_credential_cannot_impersonate_a_server`.
+`pool_file_without_public_key_detects_impersonation` is expected to fail.

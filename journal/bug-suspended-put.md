@@ -16,3 +16,4 @@ can be reused, and differs between namespaces.
 **Cost.** One descriptor per replacement.
 
 **Tests.** Case `k33_suspended_put_is_reclaimed`; `test_staged_put_is_atomic_and_reclaimed_if_killed`.
+The case `other_host_reclaims_suspended_put` is expected to fail.

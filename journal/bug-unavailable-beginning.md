@@ -14,4 +14,6 @@ attempt.
 **Cost.** None.
 
 **Tests.** Case `unavailable_beginning_fences_job`. The tester's version paused the service's leader and did not always fail;
-this one ends the quorum.
+this one ends the quorum. With the fix, none of its calls is `Unavailable`, so it asserts nothing.
+`failed_beginning_reports_its_fence` requires both outcomes: `OutcomeUnknown` with a fence, and `Unavailable` without one. Both cases
+fail with the fix undone.

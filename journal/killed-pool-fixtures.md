@@ -1,0 +1,18 @@
+# Upgrades of killed pools
+
+**Found by** a model, by reading the tests.
+
+**Gap.** `65249ae` replaced the golden layouts of released pools, and one small fixture covered the upgrade of an extended pool.
+
+**Tests.** `layouts_in_every_server_state_are_those_of_format_4` has checksums of the layouts of 0.4.0. The cases
+`upgrade_of_*_pool` open four pools whose 0.4.0 servers were killed under load. They verify every acknowledged operation at the first
+start, and again after new writes and two failures. They found no bug. Each takes about a minute on a loaded host.
+
+An instrumented build counted the intents after each replica's recovery, in one start with all servers:
+
+| fixture | before the kill | recoveries | with an intent |
+|---|---|---|---|
+| `killed` | no fault | 96 | 50 |
+| `extended` | six servers became ten | 96 | 0 |
+| `degraded` | one server was down | 112 | 88 |
+| `pending` | one server was paused for 0.2 s | 96 | 16 |

@@ -1,0 +1,18 @@
+# Power loss on one host
+
+**Found by** a model, by reading the tests.
+
+**Gap.** SIGKILL loses no write, and the virtual machines tore no block. No test would have shown a missing `fsync` of a directory.
+
+**Tests.** Each server has ext4 on a device that loses a seeded choice of its unflushed sectors. ext4 commits all directory changes
+with any `fsync`, so a preloaded library records each directory at its own, and the case reverts later creations and renames.
+
+| case | check |
+|---|---|
+| `power_loss_under_load` | Acknowledged writes, checkpoints, snapshots and containers survive two power losses, and no write is partial. |
+| `power_loss_with_two_lost_servers` | The same after one, with two servers that never return. |
+| `power_loss_detects_missing_fsync` | Servers whose directory `fsync` does nothing fail that check. Their pool does not start. |
+
+They found no bug. Each takes 25 to 50 s on a loaded host.
+
+**Not covered.** Deletions, and renames that replace a file, always persist. Power is not lost during a start or an upgrade.
