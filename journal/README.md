@@ -351,4 +351,4 @@ Models found these, as testers or by reading.
 - [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
 - [zarr-url-conflicts](bug-zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
-- [zarr-url-overwrite](bug-zarr-url-overwrite.md): Zarr cannot overwrite some files at a URL (open).
+- [zarr-url-overwrite](bug-zarr-url-overwrite.md): Zarr could not overwrite some files at a URL.

@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Hashable, Iterator, Sequence
 from zarr.storage import FsspecStore
 
 from epochstore._open_files import STAGED_NAME_PATTERN
-from epochstore._zarr_transactions import INTERNAL_KINDS, INTERNAL_PREFIX
+from epochstore._zarr_transactions import INTERNAL_KINDS, INTERNAL_PREFIX, decode_key, encode_key
 from epochstore._zarr_updates import Blob, Conditions, Updates
 from epochstore.errors import InvalidArgumentError
 from epochstore.files import FileSystem
@@ -37,6 +37,15 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
 
     async def clear(self) -> None:
         await self.delete_dir("")
+
+    async def delete_dir(self, prefix: str) -> None:
+        await super().delete_dir(prefix)
+        await asyncio.to_thread(self._remove_regular_file, prefix.strip("/"))
+
+    def _remove_regular_file(self, path: str) -> None:
+        """A file at `path` would prevent the creation of a node's directory."""
+        if self._format_path(encode_key(path)).strip(b"/") and self._read_epochs([path])[0] is not None:
+            self._update_blob(path, None, None)
 
     def _get_location(self) -> Hashable:
         return self.container._handle, self._root
@@ -65,10 +74,10 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
         return []
 
     def _remove_empty_directories(self, path: str) -> None:
-        for key, is_directory in self._list_entries(path.encode()):
+        for key, is_directory in self._list_entries(encode_key(path)):
             if is_directory:
-                self._remove_empty_directories(key.decode())
-        if (directory := os.fsdecode(self._format_path(path.encode()))).strip("/"):
+                self._remove_empty_directories(decode_key(key))
+        if (directory := os.fsdecode(self._format_path(encode_key(path)))).strip("/"):
             try:
                 self._file_system._remove_with_staged_files(directory)
             except OSError as error:
@@ -98,8 +107,8 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
     def _locate_key(self, key: str) -> tuple[bytes, int | None]:
         """Return the path of a file and `None`, or that of a directory and the index of its marker."""
         if key.startswith(INTERNAL_PREFIX):
-            return self._format_path(key[2:].encode()), INTERNAL_KINDS.index(key[1])
-        return self._format_path(key.encode()), None
+            return self._format_path(encode_key(key[2:])), INTERNAL_KINDS.index(key[1])
+        return self._format_path(encode_key(key)), None
 
     def _format_path(self, key: bytes) -> bytes:
         return self._root + b"/" + key

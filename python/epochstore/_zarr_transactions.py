@@ -47,7 +47,7 @@ class CommitSize:
     def add_update(self, key: str, byte_count: int = 0) -> None:
         """Count the condition, the removal, the header and the parts of a value of `byte_count` bytes."""
         entry_count = 4 + byte_count // _PART_BYTES
-        self._metadata_bytes += entry_count * (len(key.encode()) + _ENTRY_BYTES) + min(byte_count, _INLINE_BYTES_MAX)
+        self._metadata_bytes += entry_count * (len(encode_key(key)) + _ENTRY_BYTES) + min(byte_count, _INLINE_BYTES_MAX)
         self._data_bytes += byte_count
 
     def is_full(self) -> bool:
@@ -151,6 +151,16 @@ async def retry_conflicts(run_attempt: Callable[[], Awaitable[Any]]) -> Any:
         # The default generator belongs to the application, which may have seeded it.
         await asyncio.sleep(random.SystemRandom().uniform(0, attempt_count * _BACKOFF_SECONDS_PER_ATTEMPT))
     return await run_attempt()
+
+
+def encode_key(key: str) -> bytes:
+    """Reverse `decode_key`."""
+    return key.encode(errors="surrogateescape")
+
+
+def decode_key(key: bytes) -> str:
+    """Decode UTF-8. The other bytes of a file name become surrogates."""
+    return key.decode(errors="surrogateescape")
 
 
 def format_generation_key(path: str) -> str:

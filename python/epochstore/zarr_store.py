@@ -33,7 +33,7 @@ from epochstore._arguments import check_integer
 from epochstore._zarr_calls import guard_write, record_version
 from epochstore._zarr_deletion import begin_deletion, delete_directory
 from epochstore._zarr_metadata import current_assignment
-from epochstore._zarr_transactions import INTERNAL_PREFIX, find_transaction
+from epochstore._zarr_transactions import INTERNAL_PREFIX, decode_key, encode_key, find_transaction
 from epochstore._zarr_updates import (
     Blob,
     Condition,
@@ -172,15 +172,15 @@ class ZarrStore(ConditionalStore):
 
     async def getsize_prefix(self, prefix: str) -> int:
         # Zarr passes an array's path, which is also a prefix of other arrays' names.
-        return await super().getsize_prefix(_format_directory(prefix).decode())
+        return await super().getsize_prefix(decode_key(_format_directory(prefix)))
 
     def list(self) -> AsyncIterator[str]:
         return self.list_prefix("")
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
-        async for keys in self._iter_pages(prefix.encode()):
+        async for keys in self._iter_pages(encode_key(prefix)):
             for key in keys:
-                yield key.decode()
+                yield decode_key(key)
 
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
         directory, seen_names = _format_directory(prefix), set()
@@ -189,7 +189,7 @@ class ZarrStore(ConditionalStore):
                 name = key.removeprefix(directory).partition(b"/")[0]
                 if name not in seen_names:
                     seen_names.add(name)
-                    yield name.decode()
+                    yield decode_key(name)
 
     async def _iter_pages(self, prefix: bytes, skips_subdirectories: bool = False) -> AsyncIterator[Sequence[bytes]]:
         after = None
@@ -280,7 +280,7 @@ class ZarrStore(ConditionalStore):
 
 
 def _format_directory(prefix: str) -> bytes:
-    return f"{prefix.rstrip('/')}/".removeprefix("/").encode()
+    return encode_key(f"{prefix.rstrip('/')}/".removeprefix("/"))
 
 
 def _convert_byte_range(byte_range: ByteRequest | None) -> tuple[int, int | None]:

@@ -84,16 +84,27 @@ def test_write_through_a_cache_is_refused(run: epochstore.Run) -> None:
     assert array[0] == 1
 
 
-@pytest.mark.xfail(reason="keys are decoded as UTF-8", raises=UnicodeDecodeError, strict=True)
 def test_overwrite_removes_file_with_non_utf8_name(run: epochstore.Run) -> None:
     open_group(run)
     FileSystem(run).pipe_file(os.fsdecode(b"data.zarr/\xff"), b"1")
+    FileSystem(run).pipe_file(os.fsdecode(b"data.zarr/\xfe/zarr.json"), b"1")
     open_group(run, mode="w")
     assert FileSystem(run).ls("data.zarr", detail=False) == ["/data.zarr/zarr.json"]
 
 
-@pytest.mark.xfail(reason="the root must be a directory", raises=NotADirectoryError, strict=True)
 def test_overwrite_replaces_regular_file(run: epochstore.Run) -> None:
     FileSystem(run).pipe_file("data.zarr", b"1")
     open_group(run, mode="w")
     assert FileSystem(run).ls("data.zarr", detail=False) == ["/data.zarr/zarr.json"]
+
+
+def test_only_an_overwrite_replaces_regular_file_of_member(run: epochstore.Run) -> None:
+    group = open_group(run)
+    FileSystem(run).pipe_file("data.zarr/a", b"1")
+    with pytest.raises(NotADirectoryError):
+        group.create_array("a", data=np.ones(2))
+    for mode in ("a", "w-"):
+        with pytest.raises(NotADirectoryError):
+            open_group(run, "data.zarr/a", mode)
+    assert FileSystem(run).cat_file("data.zarr/a") == b"1"
+    assert group.create_array("a", data=np.ones(2), overwrite=True)[:].tolist() == [1, 1]
