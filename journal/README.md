@@ -230,6 +230,7 @@ Models found these, as testers or by reading.
 - [incremental-operation-size](bug-incremental-operation-size.md): Operations on incremental variables exceeded a request's limits.
 - [index-shard-claims](bug-index-shard-claims.md): A reader waited for a paused reader.
 - [inherited-array-identity](bug-inherited-array-identity.md): An inherited variable lost values under the same name.
+- [killed-snapshot-fills-quota](bug-killed-snapshot-fills-quota.md): A killed snapshot creation keeps a quota full for 30 s (open).
 - [late-answer-hidden](bug-late-answer-hidden.md): A later request hid a late answer.
 - [late-pool-updates](bug-late-pool-updates.md): A paused server's late update undid a later one.
 - [legacy-punch-replay](bug-legacy-punch-replay.md): The replay of a format 4 log could drop an acknowledged write.
@@ -271,10 +272,10 @@ Models found these, as testers or by reading.
 - [old-index-replicas](bug-old-index-replicas.md): Old index replicas rolled a group back.
 - [old-voters](bug-old-voters.md): Old voters started a pool service.
 - [opposite-renames](bug-opposite-renames.md): Opposite renames of piped files timed out.
+- [oversized-write-ends-window](bug-oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
 - [overwritten-column](bug-overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-strings](bug-overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
-- [oversized-write-ends-window](bug-oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
 - [partial-link-faults](bug-partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [paused-exclusion](bug-paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
@@ -336,6 +337,7 @@ Models found these, as testers or by reading.
 - [unlisted-credentials](bug-unlisted-credentials.md): Working credentials were not listed.
 - [unmonitored-disk](bug-unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
 - [unsafe-membership-changes](bug-unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
+- [upgraded-full-disk](bug-upgraded-full-disk.md): A pool that was upgraded on full file systems does not start a second time (open).
 - [values-fill-shared-index](bug-values-fill-shared-index.md): A container with a quota exhausted the index memory.
 - [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
 - [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.

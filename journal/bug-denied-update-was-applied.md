@@ -1,9 +1,11 @@
 # An applied update was reported as denied
 
-**Found** by a model, as a tester. A snapshot's deletion lost its reply, the credential was revoked, and the retry returned `PermissionDenied`.
+**Found** by two models, as testers. A snapshot's deletion lost its reply, the credential was revoked, and the retry returned
+`PermissionDenied`. So did `set_retention` if the revocation came after it had stored the setting.
 
-**Cause.** After an attempt that may have been applied, only `Unavailable` and `Disconnected` became `OutcomeUnknown`.
+**Cause.** After an attempt or a step that may have been applied, only `Unavailable` and `Disconnected` became `OutcomeUnknown`.
 
-**Fix.** So does `PermissionDenied`, as for commits. The cost is that a forbidden update whose first reply is lost also has an unknown outcome.
+**Fix.** So does `PermissionDenied`, in `mark_possibly_applied`, which retries and calls of several steps share. The cost is that a
+forbidden update whose first reply is lost also has an unknown outcome.
 
-**Test.** The case `denied_update_was_applied`.
+**Tests.** The cases `denied_update_was_applied` and `revocation_within_call_reports_denied`.

@@ -138,7 +138,8 @@ impl Error {
     pub fn mark_possibly_applied(self) -> Self {
         match self {
             Self::Unavailable(message) => Self::OutcomeUnknown(message),
-            Self::Disconnected { .. } => Self::OutcomeUnknown(self.to_string()),
+            // A credential can be revoked, or expire, between two steps of a call.
+            Self::Disconnected { .. } | Self::PermissionDenied(_) => Self::OutcomeUnknown(self.to_string()),
             other => other,
         }
     }

@@ -178,12 +178,7 @@ impl Session {
                 break error;
             }
         };
-        Err(match error {
-            _ if !(is_update && may_be_applied) => error,
-            // The credential may have been revoked, or have expired, after the earlier attempt.
-            Error::PermissionDenied(_) => Error::OutcomeUnknown(error.to_string()),
-            _ => error.mark_possibly_applied(),
-        })
+        Err(if is_update && may_be_applied { error.mark_possibly_applied() } else { error })
     }
 
     /// Sends a request to a group's leader. Commits go through [`Session::write`] instead.

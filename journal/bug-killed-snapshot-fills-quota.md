@@ -1,0 +1,12 @@
+# A killed snapshot creation keeps a quota full for 30 s (open)
+
+**Found** by a model, as a tester. A client died inside `create_snapshot`. Another job's checkpoint then got `NoSpace`, although
+retention had deleted enough.
+
+**Cause.** The dead client's provisional pin holds the horizon until it expires, and a quota's refusal is retried for only 5 s.
+
+**Considered, and not built.** An urgent advance could drop the pins. In the apply path, that would refuse snapshots that a log of
+0.4.0 has acknowledged. As a new log entry, it cannot distinguish a dead client from one that awaits a failover, whose snapshots would
+then fail near a quota. A refusal that reports the pin's remaining lifetime, so that the writer waits, would make one client wait for another.
+
+**Test.** The expected failure `killed_snapshot_fills_quota`.
