@@ -9,7 +9,7 @@ zeros, or from a pinned step 1. So did an attempt that was repeated after the de
 
 **Fix.** The job remembers all its commits and bases, and the base is ambiguous if a deleted one would have been chosen. It
 is also ambiguous if the job goes back beyond the checkpoint from which it restarted, in a run that has reached its retention
-count.
+count. [Stored parents](bug-deleted-base-after-restart.md) have replaced that rule.
 
 **Rejected.** Storing every ancestor with each checkpoint makes that last rule exact, but the record grows with the run.
 

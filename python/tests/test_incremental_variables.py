@@ -25,6 +25,44 @@ def test_restarted_job_cannot_repeat_a_step_whose_base_was_deleted(run: epochsto
         write_element(restarted, 3)
 
 
+def restart_after_deletions(run: epochstore.Run, deleted_steps: list[int]) -> epochstore.Run:
+    """Return a second job that has committed step 5 after the steps 1 to 4 of `run`."""
+    for step in range(1, 5):
+        write_element(run, step)
+    restarted = run.pool.container(run.name)
+    write_element(restarted, 5)
+    for step in deleted_steps:
+        run.delete_checkpoint(step)
+    return restarted
+
+
+@pytest.mark.parametrize("deleted_steps", [[2], [1, 2], [2, 3], [1, 2, 3, 4]])
+def test_restarted_job_cannot_skip_an_explicitly_deleted_base(run: epochstore.Run, deleted_steps: list[int]) -> None:
+    restarted = restart_after_deletions(run, deleted_steps)
+    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
+        write_element(restarted, 3)
+
+
+@pytest.mark.parametrize(("deleted_steps", "step"), [([], 1), ([], 2), ([1], 3), ([1, 2], 0), ([1, 2, 3, 4], 1)])
+def test_restarted_job_repeats_the_first_step_or_one_with_a_base(
+    run: epochstore.Run, deleted_steps: list[int], step: int
+) -> None:
+    run.set_retention(5)
+    write_element(restart_after_deletions(run, deleted_steps), step)
+    assert run.open_checkpoint(step)["total"][:].tolist() == [*range(step + 1)] + [0] * (5 - step)
+
+
+def test_deleted_base_between_two_named_bases_is_detected(run: epochstore.Run) -> None:
+    for step in (1, 2, 3):
+        write_element(run, step)
+    run.delete_checkpoint(2)
+    restarted = run.pool.container(run.name)
+    write_element(restarted, 4, base_step=1)
+    write_element(restarted, 5, base_step=3)
+    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
+        write_element(restarted, 3)
+
+
 def test_repeated_attempt_is_refused_after_the_deletion_of_its_base(run: epochstore.Run) -> None:
     for step in (1, 2):
         write_element(run, step)

@@ -278,17 +278,13 @@ impl Run {
         is_exclusive: bool,
     ) -> Result<Vec<AttemptId>> {
         let (container, attempt) = (object.get_container(), ownership.attempt);
-        let (checkpoints, keep_count, last_begin) = tokio::try_join!(
+        let (checkpoints, last_begin) = tokio::try_join!(
             self.load_checkpoints(),
-            self.load_keep_count(),
             object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest)
         )?;
-        let is_retention_reached = keep_count.is_some_and(|count| checkpoints.len() >= count.get() as usize);
         let lineage = self.shared.job.lock().lineage.clone();
         let (base, mut history, access) = match base {
-            CheckpointSelector::Latest => {
-                lineage.find_base(container, attempt.step, &checkpoints, is_retention_reached).await?
-            }
+            CheckpointSelector::Latest => lineage.find_base(container, attempt.step, &checkpoints).await?,
             _ => {
                 let base = self.select_checkpoint(&checkpoints, base).await?;
                 (Some(base), lineage.load_history(container, &checkpoints, base).await?, IncrementalAccess::Allowed)

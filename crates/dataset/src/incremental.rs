@@ -4,6 +4,7 @@
 //! a variable frees it. The attempt's [`VariableHistory`] names the ancestor from which each array is restored.
 
 mod acquisition;
+mod ancestry;
 pub(crate) mod history;
 mod inheritance;
 mod name_filter;
@@ -15,6 +16,7 @@ use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::acquisition::acquire_arrays;
+use self::ancestry::load_parent;
 pub(crate) use self::inheritance::InheritedVariables;
 use crate::format::Manifest;
 use crate::incremental::history::{SharedHistory, VariableHistory};
@@ -48,8 +50,8 @@ pub(crate) struct Lineage {
     /// The checkpoints that the job has committed or continued from, deleted ones included, except those that it has
     /// bypassed by continuing from an older one.
     ancestors: Arc<BTreeSet<AttemptId>>,
-    /// Whether the job has continued from another job's checkpoint, whose own ancestors are not in `ancestors`.
-    has_unknown_ancestors: bool,
+    /// The latest of `ancestors` whose own ancestors may be missing there, usually another job's checkpoint.
+    restart_base: Option<AttemptId>,
     /// The last attempt that has chosen a base, and that base, until the attempt commits.
     pending_base: Option<(AttemptId, AttemptId)>,
     /// Whether the base of `committed` was ambiguous, so that it passes on no arrays.
@@ -112,7 +114,7 @@ impl Lineage {
         if let Some((attempt, base)) = self.pending_base.take_if(|(attempt, _)| *attempt <= checkpoint)
             && attempt == checkpoint
         {
-            self.has_unknown_ancestors |= ancestors.insert(base);
+            self.restart_base = if ancestors.insert(base) { Some(base) } else { self.restart_base.min(Some(base)) };
             ancestors.extract_if(base..checkpoint, |ancestor| *ancestor != base).for_each(drop);
         }
         ancestors.insert(checkpoint);
@@ -151,14 +153,12 @@ impl Lineage {
     }
 
     /// Returns the default base of `step` if it is certain, and the history that the attempt continues. An ambiguity
-    /// restricts the access only if a possible base has incremental variables. `is_retention_reached` says whether
-    /// retention may have deleted checkpoints.
+    /// restricts the access only if a possible base has incremental variables.
     pub(crate) async fn find_base(
         &self,
         container: &Container,
         step: i64,
         checkpoints: &BTreeMap<AttemptId, Snapshot>,
-        is_retention_reached: bool,
     ) -> Result<(Option<AttemptId>, VariableHistory, IncrementalAccess)> {
         let ids = Vec::from_iter(checkpoints.keys().copied());
         let (base, access) = self.choose_base(step, &ids);
@@ -171,7 +171,7 @@ impl Lineage {
         let mut history = VariableHistory::default();
         if access == IncrementalAccess::Allowed
             && !is_refused
-            && !self.may_skip_ancestor(step, base, is_retention_reached)
+            && !Box::pin(self.may_skip_ancestor(container, checkpoints, step, base)).await?
         {
             if let Some(base) = base {
                 history = self.load_history(container, checkpoints, base).await?;
@@ -187,12 +187,35 @@ impl Lineage {
     }
 
     /// Returns whether a deleted ancestor may have been the default base of `step`, instead of `base`.
-    fn may_skip_ancestor(&self, step: i64, base: Option<AttemptId>, is_retention_reached: bool) -> bool {
-        self.opened.is_empty()
-            && match self.ancestors.iter().rfind(|ancestor| ancestor.step < step || Some(**ancestor) == base) {
-                Some(&ancestor) => Some(ancestor) > base,
-                None => self.has_unknown_ancestors && is_retention_reached,
+    async fn may_skip_ancestor(
+        &self,
+        container: &Container,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        step: i64,
+        base: Option<AttemptId>,
+    ) -> Result<bool> {
+        if !self.opened.is_empty() {
+            return Ok(false);
+        }
+        let is_possible_base = |ancestor: &AttemptId| ancestor.step < step || Some(*ancestor) == base;
+        let known_ancestor = self.ancestors.iter().copied().rfind(is_possible_base);
+        // All ancestors that the job does not know are older than `restart_base`.
+        if known_ancestor > base || base >= self.restart_base {
+            return Ok(known_ancestor > base);
+        }
+        if let Some(committed) = self.committed
+            && !self.load_history(container, checkpoints, committed).await?.may_have_step_below(step)
+        {
+            return Ok(false);
+        }
+        let mut next_ancestor = self.restart_base;
+        while let Some(ancestor) = next_ancestor {
+            if is_possible_base(&ancestor) {
+                return Ok(Some(ancestor) > base);
             }
+            next_ancestor = load_parent(container, checkpoints, ancestor).await?;
+        }
+        Ok(true)
     }
 
     /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of

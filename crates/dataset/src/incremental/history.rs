@@ -8,12 +8,13 @@ use std::sync::Arc;
 use epochstore_client::{Container, Error, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
+use super::ancestry::{ANCESTRY_AKEY, Ancestry};
 use super::name_filter::NameFilter;
 use crate::CheckpointReader;
 use crate::attempt_record::{AttemptStatus, load_attempt_records, load_status};
 use crate::format::{Manifest, compress_record, decompress_record};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
-use crate::record::{decode_record, list_array_names, open_run_object};
+use crate::record::{decode_record, encode_record, list_array_names, open_run_object};
 
 /// Holds the [`OmittedRecord`], among the attempt's values in the run's object.
 const OMITTED_AKEY: &[u8] = b"omitted";
@@ -35,6 +36,8 @@ pub(crate) struct VariableHistory {
     unreadable_step: Option<i64>,
     #[serde(skip)]
     unknown_sources: UnknownSources,
+    #[serde(skip)]
+    ancestry: Ancestry,
 }
 
 /// What may have a variable that [`VariableHistory::sources`] lacks.
@@ -105,6 +108,11 @@ impl VariableHistory {
         self.sources.values().any(|source| source.kind != SourceKind::NotIncremental)
     }
 
+    /// Returns whether an ancestor may have a lower step than `step`.
+    pub(crate) fn may_have_step_below(&self, step: i64) -> bool {
+        self.unreadable_step.is_some() || self.ancestry.lowest_step < step
+    }
+
     /// Returns the name of each array that can be continued, with the checkpoint that has its contents.
     pub(crate) fn list_arrays(&self) -> BTreeMap<String, AttemptId> {
         let arrays = self.sources.iter().filter(|(_, source)| source.kind == SourceKind::Array);
@@ -134,6 +142,7 @@ impl VariableHistory {
     /// Adds the variables of a checkpoint that the job may have continued from. None of them can be continued.
     pub(crate) fn add_possible_ancestor(&mut self, other: Self) {
         self.unreadable_step = self.unreadable_step.or(other.unreadable_step);
+        self.ancestry.lowest_step = self.ancestry.lowest_step.min(other.ancestry.lowest_step);
         self.unknown_sources.removed_names.merge_filter(&other.unknown_sources.removed_names);
         for (name, mut source) in other.sources {
             if source.kind == SourceKind::Array {
@@ -156,6 +165,7 @@ impl VariableHistory {
 
     /// Makes the committed `attempt` the source of its variables.
     pub(crate) fn add_checkpoint(&mut self, attempt: AttemptId, manifest: &Manifest) {
+        self.ancestry.add_checkpoint(attempt);
         for variable in &manifest.variables {
             self.add_variable(variable.name.clone(), attempt, variable.definition.is_incremental);
         }
@@ -170,7 +180,11 @@ impl VariableHistory {
             history.sources.remove(&variable.name);
         }
         history.add_predecessors(open_serials);
-        OmittedRecord { lacks_predecessor: !history.unknown_sources.predecessor_serials.is_empty(), history }
+        let lacks_predecessor = !history.unknown_sources.predecessor_serials.is_empty();
+        if lacks_predecessor {
+            history.ancestry.parent = None;
+        }
+        OmittedRecord { lacks_predecessor, history }
     }
 
     fn add_variable(&mut self, name: Arc<str>, attempt: AttemptId, is_incremental: bool) {
@@ -197,20 +211,21 @@ impl VariableHistory {
 }
 
 impl OmittedRecord {
-    /// Stores the record, unless its absence means the same.
-    pub(crate) async fn store(&self, container: &Container, attempt: AttemptId) -> Result<()> {
-        if *self == Self::default() {
-            return Ok(());
-        }
+    /// Stores the ancestry, and the other fields unless their absence means the same.
+    pub(crate) async fn store(mut self, container: &Container, attempt: AttemptId) -> Result<()> {
         let (object, dkey, mut batch) =
             (open_run_object(container), attempt.format_values_dkey(), container.begin_batch());
-        batch.put_value(&object, dkey.as_bytes(), OMITTED_AKEY, compress_record(self))?;
-        batch.put_value(
-            &object,
-            dkey.as_bytes(),
-            UNKNOWN_SOURCES_AKEY,
-            compress_record(&self.history.unknown_sources),
-        )?;
+        let ancestry = std::mem::take(&mut self.history.ancestry);
+        batch.put_value(&object, dkey.as_bytes(), ANCESTRY_AKEY, encode_record(&ancestry))?;
+        if self != Self::default() {
+            batch.put_value(&object, dkey.as_bytes(), OMITTED_AKEY, compress_record(&self))?;
+            batch.put_value(
+                &object,
+                dkey.as_bytes(),
+                UNKNOWN_SOURCES_AKEY,
+                compress_record(&self.history.unknown_sources),
+            )?;
+        }
         batch.commit().await.map(drop)
     }
 }
@@ -256,6 +271,7 @@ async fn load_checkpoint(checkpoint: &CheckpointReader) -> Result<OmittedRecord>
         }
         result => result?,
     };
+    record.history.ancestry.add_checkpoint(checkpoint.attempt);
     // A manifest names all variables. Any other array is from a refused definition, or from an ended attempt.
     let has_manifest = !is_damaged && checkpoint.load_manifest().await?.is_some();
     for array_name in arrays?.into_iter().filter(|_| !has_manifest) {
@@ -271,18 +287,25 @@ async fn load_checkpoint(checkpoint: &CheckpointReader) -> Result<OmittedRecord>
 
 async fn load_record(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
     let (object, dkey) = (open_run_object(&checkpoint.container), checkpoint.attempt.format_values_dkey());
-    let keys = [OMITTED_AKEY, LEGACY_OMITTED_AKEY, UNKNOWN_SOURCES_AKEY].map(|akey| (dkey.as_bytes(), akey));
-    match &object.get_many(&keys, &checkpoint.get_position()).await?.value[..] {
-        [Some(stored), _, unknown_sources] => {
+    let keys =
+        [OMITTED_AKEY, LEGACY_OMITTED_AKEY, UNKNOWN_SOURCES_AKEY, ANCESTRY_AKEY].map(|akey| (dkey.as_bytes(), akey));
+    let values = object.get_many(&keys, &checkpoint.get_position()).await?.value;
+    let mut record = match &values[..] {
+        [Some(stored), _, unknown_sources, _] => {
             let mut record: OmittedRecord = decompress_record(&stored.value)?;
             if let Some(stored) = unknown_sources {
                 record.history.unknown_sources = decompress_record(&stored.value)?;
             }
-            Ok(record)
+            record
         }
-        [_, Some(legacy), _] => decode_legacy_record(&legacy.value),
-        _ => Ok(OmittedRecord::default()),
-    }
+        [_, Some(legacy), ..] => decode_legacy_record(&legacy.value)?,
+        _ => OmittedRecord::default(),
+    };
+    record.history.ancestry = match &values[..] {
+        [.., Some(stored)] => decode_record(&stored.value)?,
+        _ => Ancestry::UNKNOWN,
+    };
+    Ok(record)
 }
 
 fn decode_legacy_record(bytes: &[u8]) -> Result<OmittedRecord> {
