@@ -190,6 +190,7 @@ Models found these, as testers or by reading.
 - [deleted-ancestor](bug-deleted-ancestor.md): A repeated step skipped its deleted base.
 - [deleted-attempt-commits](bug-deleted-attempt-commits.md): An attempt committed after its deletion.
 - [deleted-base-after-restart](bug-deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
+- [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
 - [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.
 - [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.

@@ -63,6 +63,34 @@ def test_deleted_base_between_two_named_bases_is_detected(run: epochstore.Run) -
         write_element(restarted, 3)
 
 
+@pytest.mark.parametrize("is_opened", [True, False])
+def test_successor_records_the_deletion_of_the_restart_checkpoint(run: epochstore.Run, is_opened: bool) -> None:
+    write_element(run, 1)
+    restarted = run.pool.container(run.name)
+    if is_opened:
+        restarted.open_checkpoint().close()
+    else:
+        restarted.begin_checkpoint(2).abort()
+    run.delete_checkpoint(1)
+    restarted.begin_checkpoint(2).commit()
+    restarted = run.pool.container(run.name)
+    with pytest.raises(epochstore.Error, match="step 1, from which it may continue"):
+        write_element(restarted, 3, base_step=2)
+    with restarted.begin_checkpoint(3) as checkpoint:
+        checkpoint.define("total", 6, "i4", incremental=True)[:] = 3
+    write_element(restarted, 4)
+    assert run.open_checkpoint(4)["total"][:].tolist() == [3, 3, 3, 3, 4, 3]
+
+
+def test_new_variable_may_follow_the_deletion_of_an_opened_ancestor(run: epochstore.Run) -> None:
+    for step in (1, 2):
+        run.begin_checkpoint(step).commit()
+    run.open_checkpoint(1).close()
+    run.delete_checkpoint(1)
+    run.begin_checkpoint(3).commit()
+    write_element(run, 4, base_step=3)
+
+
 def test_repeated_attempt_is_refused_after_the_deletion_of_its_base(run: epochstore.Run) -> None:
     for step in (1, 2):
         write_element(run, step)

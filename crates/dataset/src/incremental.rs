@@ -165,9 +165,9 @@ impl Lineage {
         let current = if self.opened.is_empty() { BTreeSet::from_iter(self.committed) } else { self.opened.clone() };
         let is_current_deleted = current.iter().any(|checkpoint| checkpoint.step <= step)
             && !current.iter().any(|checkpoint| checkpoints.contains_key(checkpoint));
-        let is_pending_base_deleted = self.opened.is_empty()
-            && self.pending_base.is_some_and(|(_, pending)| pending.step < step && Some(pending) > base);
-        let is_refused = is_current_deleted || is_pending_base_deleted || (self.is_ambiguous && base == self.committed);
+        let pending_base = self.pending_base.map(|(_, pending)| pending).filter(|_| self.opened.is_empty());
+        let deleted_base = pending_base.filter(|&pending| pending.step < step && Some(pending) > base);
+        let is_refused = is_current_deleted || deleted_base.is_some() || (self.is_ambiguous && base == self.committed);
         let mut history = VariableHistory::default();
         if access == IncrementalAccess::Allowed
             && !is_refused
@@ -179,11 +179,30 @@ impl Lineage {
             return Ok((base, history, access));
         }
         // A base that is only a guess must not reach later attempts through this one, but its variables' names must.
-        for possible_base in BTreeSet::from_iter(current.into_iter().chain(base).chain(ids.last().copied())) {
-            history.add_possible_ancestor(self.load_history(container, checkpoints, possible_base).await?);
+        let possible_bases = current.into_iter().chain(deleted_base).chain(base).chain(ids.last().copied());
+        for possible_base in BTreeSet::from_iter(possible_bases) {
+            match self.find_history_source(checkpoints, possible_base) {
+                Some(source) => history.add_possible_ancestor(self.load_history(container, checkpoints, source).await?),
+                None if possible_base.step <= step => history.add_unreadable_ancestor(possible_base),
+                None => {}
+            }
         }
         let is_ambiguous = is_refused || history.has_incremental_variables();
         Ok((None, history, if is_ambiguous { IncrementalAccess::AmbiguousBase } else { IncrementalAccess::Allowed }))
+    }
+
+    /// Returns `checkpoint` or a descendant whose history can be loaded, and so names all variables of `checkpoint`.
+    fn find_history_source(
+        &self,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        checkpoint: AttemptId,
+    ) -> Option<AttemptId> {
+        let descendant = self.committed.filter(|_| self.ancestors.contains(&checkpoint));
+        let cached = self.cached_history.as_ref().map(|(cached, _)| *cached);
+        [checkpoint]
+            .into_iter()
+            .chain(descendant)
+            .find(|source| checkpoints.contains_key(source) || Some(*source) == cached)
     }
 
     /// Returns whether a deleted ancestor may have been the default base of `step`, instead of `base`.

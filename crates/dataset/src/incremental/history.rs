@@ -32,7 +32,7 @@ pub(crate) type SharedHistory = Arc<parking_lot::Mutex<VariableHistory>>;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VariableHistory {
     sources: BTreeMap<Arc<str>, Source>,
-    /// The step of an ancestor whose variables are unknown, because it had lost its manifest or its predecessor.
+    /// The step of an ancestor whose variables are unknown, because it was deleted, or had lost its manifest or its predecessor.
     unreadable_step: Option<i64>,
     #[serde(skip)]
     unknown_sources: UnknownSources,
@@ -127,7 +127,7 @@ impl VariableHistory {
                 return Some("an earlier step, from which it may continue, did not store it as incremental".into());
             }
             return self.unreadable_step.map(|step| {
-                format!("step {step}, from which it may continue, was unreadable or overlapped a deleted checkpoint")
+                format!("step {step}, from which it may continue, was deleted, was unreadable or overlapped a deleted checkpoint")
             });
         };
         let cause = match kind {
@@ -152,6 +152,11 @@ impl VariableHistory {
                 self.sources.insert(name, source);
             }
         }
+    }
+
+    /// Records that the job may have continued from `ancestor`, whose variables are unknown.
+    pub(crate) fn add_unreadable_ancestor(&mut self, ancestor: AttemptId) {
+        self.unreadable_step = Some(ancestor.step);
     }
 
     /// Marks the arrays whose sources are not among `checkpoints`.
