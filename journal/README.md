@@ -170,6 +170,7 @@ Models found these, as testers or by reading.
 - [bad-sectors-suspend-disk](bug-bad-sectors-suspend-disk.md): A few bad sectors took a server down.
 - [block-identity](bug-block-identity.md): A `with` block was identified only by its thread.
 - [calls-during-exit](bug-calls-during-exit.md): Calls failed in exit handlers.
+- [cancelled-write-keeps-time](bug-cancelled-write-keeps-time.md): A cancelled write changed a file without its modification time.
 - [checker-misses-lost-stripes](bug-checker-misses-lost-stripes.md): The checker could miss two deliberate bugs.
 - [checkpoint-retains-next-attempt](bug-checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
 - [client-clock-step](bug-client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.

@@ -1,6 +1,7 @@
 //! Open files.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -77,6 +78,10 @@ pub(crate) struct OpenFile {
     write_count: AtomicU64,
     /// The count of those that are synced, or whose failure a write or a sync has returned.
     synced_count: AtomicU64,
+    /// The count of cancelled write calls, which may have changed the file too.
+    cancelled_count: AtomicU64,
+    /// The count of those that a successful sync covers.
+    synced_cancelled_count: AtomicU64,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
     has_set_id_bits: AtomicBool,
 }
@@ -84,6 +89,17 @@ pub(crate) struct OpenFile {
 impl Drop for OpenFile {
     fn drop(&mut self) {
         self.file_system.open_files.remove_closed(self.handle.node);
+    }
+}
+
+/// Records a cancelled write when it is dropped.
+struct CancellationGuard<'a>(&'a File);
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        let Self(file) = self;
+        file.0.cancelled_count.fetch_add(1, Ordering::SeqCst);
+        file.invalidate_cache();
     }
 }
 
@@ -226,6 +242,8 @@ impl File {
             is_exported: AtomicBool::new(false),
             write_count: AtomicU64::new(0),
             synced_count: AtomicU64::new(0),
+            cancelled_count: AtomicU64::new(0),
+            synced_cancelled_count: AtomicU64::new(0),
         }))
     }
 
@@ -320,11 +338,19 @@ impl File {
         if data.is_empty() {
             return Ok(());
         }
-        let result = self.queue_writes(ranges, data, share_bytes).await;
+        let result = self.track_cancellation(pin!(self.queue_writes(ranges, data, share_bytes))).await;
         match result {
             Ok(()) => self.0.write_count.fetch_add(1, Ordering::SeqCst),
             Err(_) => self.0.synced_count.fetch_max(self.0.write_count.load(Ordering::SeqCst), Ordering::SeqCst),
         };
+        result
+    }
+
+    /// Runs `write`, which the caller pins so that its future does not contain it twice.
+    async fn track_cancellation(&self, write: impl Future<Output = Result<()>> + Unpin) -> Result<()> {
+        let guard = CancellationGuard(self);
+        let result = write.await;
+        std::mem::forget(guard);
         result
     }
 
@@ -349,7 +375,7 @@ impl File {
         }
         self.wait_for_writes().await?;
         self.clear_set_id_bits().await?;
-        let result = self.commit_pieces(vec![(offset, data)], None).await;
+        let result = self.track_cancellation(pin!(self.commit_pieces(vec![(offset, data)], None))).await;
         self.0.write_count.fetch_add(result.is_ok().into(), Ordering::SeqCst);
         result
     }
@@ -357,7 +383,9 @@ impl File {
     /// Makes all earlier writes durable, or returns the first failure among them. Call it before the handle is dropped.
     pub async fn sync_writes(&self) -> Result<()> {
         let write_count = self.0.write_count.load(Ordering::SeqCst);
-        let is_modified = self.0.synced_count.load(Ordering::SeqCst) < write_count;
+        let cancelled_count = self.0.cancelled_count.load(Ordering::SeqCst);
+        let is_modified = self.0.synced_count.load(Ordering::SeqCst) < write_count
+            || self.0.synced_cancelled_count.load(Ordering::SeqCst) < cancelled_count;
         let record_sync = || {
             self.0.synced_count.fetch_max(write_count, Ordering::SeqCst);
         };
@@ -372,6 +400,7 @@ impl File {
             self.0.file_system.update_record(self.get_node(), Some(None), update).await?;
         }
         record_sync();
+        self.0.synced_cancelled_count.fetch_max(cancelled_count, Ordering::SeqCst);
         Ok(())
     }
 

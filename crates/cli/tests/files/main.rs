@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use epochstore_client::{ContainerOptions, Pool};
 use epochstore_files::{BufferLimits, Creation, FILE_BYTES_MAX, File, FileError, FileSystem, Node, OpenOptions};
+use futures::FutureExt;
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -50,6 +51,28 @@ fn files_match_the_model_on_both_sides_of_their_thresholds() {
         let container = pool.create_container("model", Default::default()).await.unwrap();
         check_model(&FileSystem::open(container, None, Default::default()).await.unwrap(), seed).await;
     });
+}
+
+/// No commit can run on this thread during the write's only poll, so the write waits for the budget.
+#[tokio::test]
+async fn sync_after_cancelled_write_updates_modification_time() {
+    const BLOCK_BYTES: u64 = 4 << 20;
+    let cluster = start_cluster(&build_cluster_options(6));
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let container = pool.create_container("cancellation", Default::default()).await.unwrap();
+    let tree = FileSystem::open(container, None, BufferLimits { write_bytes: 0 }).await.unwrap();
+    let file = tree.open_path(b"file", OpenOptions::CREATE).await.unwrap();
+    file.set_size(8 * BLOCK_BYTES).await.unwrap();
+    assert_read(&file, &[0; 100], 0, 100).await;
+    let initial_time = file.get_metadata().await.unwrap().modification_time;
+    let ranges = Vec::from_iter((0..8).map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES));
+    assert_eq!(file.write_ranges(&ranges, &vec![1; 8 * BLOCK_BYTES as usize]).now_or_never(), None);
+    assert_read(&file, &[1; 100], 0, 100).await;
+    file.sync_writes().await.unwrap();
+    let synced_time = file.get_metadata().await.unwrap().modification_time;
+    assert!(synced_time > initial_time, "the contents changed without the modification time");
+    file.sync_writes().await.unwrap();
+    assert_eq!(file.get_metadata().await.unwrap().modification_time, synced_time);
 }
 
 async fn assert_read(file: &File, model: &[u8], offset: usize, length: usize) {
