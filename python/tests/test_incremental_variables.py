@@ -82,6 +82,17 @@ def test_successor_records_the_deletion_of_the_restart_checkpoint(run: epochstor
     assert run.open_checkpoint(4)["total"][:].tolist() == [3, 3, 3, 3, 4, 3]
 
 
+def test_lower_step_after_the_deletion_of_the_opened_checkpoint_needs_every_element(run: epochstore.Run) -> None:
+    write_element(run, 5)
+    restarted = run.pool.container(run.name)
+    restarted.open_checkpoint().close()
+    run.delete_checkpoint(5)
+    with pytest.raises(epochstore.ConditionFailedError, match="step 5, from which it may continue"):
+        write_element(restarted, 0)
+    with restarted.begin_checkpoint(0) as checkpoint:
+        checkpoint.define("total", 6, "i4", incremental=True)[:] = 0
+
+
 def test_new_variable_may_follow_the_deletion_of_an_opened_ancestor(run: epochstore.Run) -> None:
     for step in (1, 2):
         run.begin_checkpoint(step).commit()

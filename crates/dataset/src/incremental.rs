@@ -183,8 +183,7 @@ impl Lineage {
         for possible_base in BTreeSet::from_iter(possible_bases) {
             match self.find_history_source(checkpoints, possible_base) {
                 Some(source) => history.add_possible_ancestor(self.load_history(container, checkpoints, source).await?),
-                None if possible_base.step <= step => history.add_unreadable_ancestor(possible_base),
-                None => {}
+                None => history.add_unreadable_ancestor(possible_base),
             }
         }
         let is_ambiguous = is_refused || history.has_incremental_variables();
