@@ -33,8 +33,8 @@ Treating only a `span` of 0 as uninitialized leaves stack garbage. Refusing for 
 assigned arrays at random. `memory_start` therefore selects a procedure of its own, which takes a null address for an absent
 optional argument of the caller.
 
-**Open.** A section of a `character(:)` array has a wrong address with every dummy argument, because gfortran 12 to 16 multiply
-by the length that the array had on entry to the scope. With gfortran 16, neither is a function's component pointer with a lower
+**Open.** A section of a `character(:)` array has a wrong address with every dummy argument, because the compiler multiplies
+by [another length](bug-fortran-deferred-length-section.md). With gfortran 16, so has a function's component pointer with a lower
 bound of 0 as `names`. With 12, `p => a` can copy an uninitialized `span`, which a put of `p` uses if it is plausible.
 Versions 13 and 14 are untested.
 
