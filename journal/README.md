@@ -240,6 +240,7 @@ Models found these, as testers or by reading.
 - [lossy-servers](bug-lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
 - [lowest-python-versions](bug-lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
 - [map-during-file-move](bug-map-during-file-move.md): A start could prefer the pool service's old directory.
+- [mapper-key-patterns](bug-mapper-key-patterns.md): A mapper's missing key was a pattern.
 - [modification-time-order](bug-modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](bug-modification-times.md): Modification times were replaced.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.

@@ -32,6 +32,7 @@ from fsspec.utils import tokenize
 
 from epochstore import _native
 from epochstore._file_caches import InstanceCache, find_tree
+from epochstore._file_mappers import is_mapper_call
 from epochstore._file_moves import move_paths, pair_paths
 from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
 from epochstore._process import Handle, run_cleanup
@@ -319,7 +320,9 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> Any:
         """A name that exists is not a pattern, so `rm("a[1]")` cannot remove `a1` instead."""
         paths = {self._strip_protocol(entry) for entry in ([path] if isinstance(path, str | os.PathLike) else path)}
-        literal_paths = {entry for entry in paths if glob.has_magic(entry) and self.exists(entry)}
+        literal_paths = {
+            entry for entry in paths if glob.has_magic(entry) and (is_mapper_call.get() or self.exists(entry))
+        }
         includes_directories = options.get("withdirs", True)
         expanded: set[str] = set()
         for entry in literal_paths:
