@@ -9,8 +9,7 @@
 **Fix.** After each `fdatasync`, and before the acknowledgment, the disk compares the path's device and inode with its own. If they
 differ, the disk fails, and the error says to restore the original.
 
-**Rejected.** Continuing in the new directory, which may lack any segment or belong to another server. Failing for a path that does not
-exist: a rename alone loses nothing.
+**Rejected.** Continuing in the new directory, which may lack any segment or belong to another server.
 
 **Cost and limit.** Two more `stat` calls per `fdatasync`. A start from a copy that predates acknowledged writes is a start from old disks.
 

@@ -7,7 +7,7 @@
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -313,16 +313,21 @@ impl Disk {
         self.check_directory_identity()
     }
 
-    /// Fails if `path` now names another directory than the open one, because the next start would read that one.
+    /// Fails if `path` no longer names the open directory, because the next start would not read this one.
     fn check_directory_identity(&self) -> Result<()> {
-        match (fs::metadata(&self.path), self.directory.metadata()) {
-            (Ok(named), Ok(open)) if (named.dev(), named.ino()) != (open.dev(), open.ino()) => Err(Error::Io(format!(
-                "data directory {} was replaced while in use; only the original has all writes, so restore it to that \
-                 path before the next start",
-                self.path.display()
-            ))),
-            _ => Ok(()),
+        let is_moved = match rustix::fs::stat(&self.path) {
+            Ok(named) => rustix::fs::fstat(&self.directory)
+                .is_ok_and(|open| (named.st_dev, named.st_ino) != (open.st_dev, open.st_ino)),
+            Err(error) => matches!(error, Errno::NOENT | Errno::NOTDIR | Errno::LOOP),
+        };
+        if !is_moved {
+            return Ok(());
         }
+        Err(Error::Io(format!(
+            "data directory {} was moved or replaced while in use; only the original has all writes, so restore it to \
+             that path before the next start",
+            self.path.display()
+        )))
     }
 
     fn sync_directory(&self) -> Result<()> {
