@@ -11,6 +11,12 @@ from support import run_process
 IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 
 
+def rotate_directories(directories):
+    temporary_directory = directories[0].rename(directories[0].with_name("detached"))
+    for destination, source in zip(directories, directories[1:] + [temporary_directory]):
+        source.rename(destination)
+
+
 class ServerProcesses:
     """Runs the servers of a `LocalPool` as children of the case, so that each starts and stops without a wait."""
 

@@ -333,6 +333,7 @@ Models found these, as testers or by reading.
 - [status-tolerance](bug-status-tolerance.md): `status` tolerated more failures than the pool did.
 - [suspended-put](bug-suspended-put.md): A suspended put was taken for a dead one.
 - [suspension-refuses-reads](bug-suspension-refuses-reads.md): A stall of writes made data unreadable.
+- [swapped-disks-without-replicas](bug-swapped-disks-without-replicas.md): An upgrade adopted another server's disk that had no index replica.
 - [two-wrong-clocks](bug-two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unallocated-reserve](bug-unallocated-reserve.md): A full file system stopped a pool or a start.
 - [unavailable-beginning](bug-unavailable-beginning.md): A beginning that reported no change had fenced the running job.

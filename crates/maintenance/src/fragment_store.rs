@@ -5,6 +5,11 @@ use epochstore_storage::Target;
 
 /// The stored fragments of one target.
 pub trait FragmentStore: Send + Sync {
+    /// Returns false while the fragments may be another server's, so that a sweep must keep them.
+    fn has_owner(&self) -> bool {
+        true
+    }
+
     /// Returns the scopes that have fragments.
     fn list_scopes(&self) -> Vec<StripeScope>;
 
@@ -29,6 +34,10 @@ pub trait FragmentStore: Send + Sync {
 }
 
 impl FragmentStore for Target {
+    fn has_owner(&self) -> bool {
+        self.get_owner().is_some()
+    }
+
     fn list_scopes(&self) -> Vec<StripeScope> {
         Target::list_scopes(self)
     }

@@ -14,6 +14,7 @@
 //! | `rewrite` | leader | executes the index's rewrite plans |
 //! | `delete` | leader | pushes deletes of freed stripes to their holders |
 //! | `sweep` | holder | finds the garbage that no delete reached |
+//! | `ownership` | holder | determines whose fragments a target without an owner has |
 //! | `inventory_change` | holder | reports a lost or regained device to the leaders |
 //! | `dead_clients` | holder | deletes the uncommitted fragments of dead clients when another one needs the space |
 //! | `replacements` | leader | deletes the staging arrays of dead clients |
@@ -33,6 +34,7 @@ mod fragment_store;
 mod inventory_change;
 mod led_group;
 mod outstanding;
+mod ownership;
 mod plan;
 mod pressure;
 mod quota_refusals;
@@ -203,6 +205,17 @@ impl Maintenance {
         on_reported: impl FnOnce(),
     ) {
         inventory_change::report_inventory_change(&self.context, groups, lost_devices, on_reported).await;
+    }
+
+    /// Returns the servers that need the fragments of `target`, or `None` if those are this server's or garbage. It waits
+    /// until the groups' indexes decide that.
+    pub async fn find_foreign_holders(&self, target: &Target) -> Option<BTreeSet<ServerId>> {
+        ownership::find_foreign_holders(&self.context, target).await
+    }
+
+    /// Notes that a target has got its owner. Sweeps have skipped it until now.
+    pub fn handle_owner_assigned(&self) {
+        sweep::schedule_groups(&self.context, |_| true);
     }
 
     /// Handles `FragmentRequest::Repair` in a new task.

@@ -23,7 +23,8 @@ use std::time::Duration;
 use epochstore_placement::Placement;
 use epochstore_protocol::timeouts::REFUSAL_DELAY;
 use epochstore_protocol::{
-    CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope, Threshold, define_threshold,
+    CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, ServerInstance, StripeScope, Threshold,
+    define_threshold,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -43,7 +44,7 @@ const UNDECIDED_SECONDS_MAX: u32 = 100;
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// Upper bound of the copies in one request, which the leader classifies while commits wait.
 pub(crate) const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(2048, 1..=4);
-const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
+pub(crate) const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
 /// With this many fragments, those of one full-size checkpoint, a server's sweeps of all copies are slow ones.
 const SLOW_SWEEP_FRAGMENT_COUNT_MIN: u64 = 1 << 20;
 /// The pause before each full request of a slow sweep, unless the target is full. A server then sweeps up to 240 million copies
@@ -295,7 +296,7 @@ async fn sweep_scope(
     let placement = context.get_placement();
     let Some(layout) = placement.find_layout(scope.group) else { return Ok(remainder) };
     let is_member = layout.members.contains(&context.instance.server);
-    for store in &context.stores {
+    for store in context.stores.iter().filter(|store| store.has_owner()) {
         let mut copies = store.iter_copies(scope, first_generation).peekable();
         while let Some(first) = copies.next() {
             let mut batch = vec![first];
@@ -323,8 +324,17 @@ pub(crate) async fn classify_copies(
     scope: StripeScope,
     copies: &[CopyId],
 ) -> Result<(Vec<CopyId>, Vec<CopyId>)> {
-    let request =
-        GroupRequest::FindGarbage { container: scope.container, holder: context.instance, copies: copies.to_vec() };
+    classify_holder_copies(context, scope, context.instance, copies).await
+}
+
+/// Like [`classify_copies`], as if `holder` had `copies`.
+pub(crate) async fn classify_holder_copies(
+    context: &Context,
+    scope: StripeScope,
+    holder: ServerInstance,
+    copies: &[CopyId],
+) -> Result<(Vec<CopyId>, Vec<CopyId>)> {
+    let request = GroupRequest::FindGarbage { container: scope.container, holder, copies: copies.to_vec() };
     match context.session.call_group(scope.group, request).await? {
         GroupReply::Garbage { garbage, undecided } => Ok((garbage, undecided)),
         reply => Err(Error::Malformed(format!("group {} answered FindGarbage with {reply:?}", scope.group))),

@@ -64,12 +64,22 @@ async fn find_missing(
     if fragments.is_empty() {
         return Ok(());
     }
+    for fragment in fetch_missing_fragments(context, scope, holder, fragments).await? {
+        group.record_damage((scope.container, fragment.stripe), holder);
+    }
+    Ok(())
+}
+
+/// Returns those of `fragments` that `holder` lacks.
+pub(crate) async fn fetch_missing_fragments(
+    context: &Context,
+    scope: StripeScope,
+    holder: ServerId,
+    fragments: Vec<FragmentId>,
+) -> Result<Vec<FragmentId>> {
     let request = FragmentRequest::FindMissing(fragments);
     match context.session.call_holder(holder, scope, request, SmallVec::new()).await?.response {
-        Response::Fragments(missing) => {
-            missing.into_iter().for_each(|fragment| group.record_damage((scope.container, fragment.stripe), holder));
-            Ok(())
-        }
+        Response::Fragments(missing) => Ok(missing),
         response => Err(create_response_error(holder, &response)),
     }
 }

@@ -157,7 +157,9 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         .await?;
         tracing::info!(server = %plane.instance.server, incarnation = %plane.instance.incarnation, "registered");
         plane.monitor_speed(service.link.wait().await.clone());
+        let maintenance = plane.maintenance.clone();
         service.set_data_plane(plane);
+        ownership.verify_fragments(&devices, &node, &maintenance).await?;
         Ok(devices.delete_duplicates().await)
     };
     tokio::select! {

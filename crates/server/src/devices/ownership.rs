@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use epochstore_group::DecodedReplica;
+use epochstore_maintenance::Maintenance;
 use epochstore_pool::{DirectoryHistory, PoolNode, PoolNodeOptions, StoredData, find_foreign_entry};
 use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId};
 use epochstore_storage::{DirectoryOwner, TargetOptions, read_directory_format};
+use futures::future::try_join_all;
 
 use super::{Device, Devices, Failure};
 use crate::config::POOL_DIRECTORY_NAME;
@@ -25,6 +27,8 @@ pub(crate) struct Ownership {
     has_stored_map: bool,
     /// For each directory that names no owner, the servers that all of its index replicas name.
     possible_owners: Vec<(PathBuf, BTreeSet<ServerId>)>,
+    /// The open devices with fragments whose owner neither a file nor their index replicas identify.
+    unverified_indexes: Vec<usize>,
 }
 
 impl Ownership {
@@ -38,10 +42,12 @@ impl Ownership {
         let (mut lineages, mut possible_owners) = (Vec::new(), Vec::new());
         let mut format_obstacle = devices.failed.first().map(|failed| format!("{} has failed", failed.directory));
         let (mut stored_server, mut histories) = (None, BTreeSet::new());
-        for (device, replicas) in devices.iter_open().zip(replicas) {
+        let mut unverified_indexes = Vec::new();
+        for (index, (device, replicas)) in devices.iter_open().zip(replicas).enumerate() {
             let Device { directory, target } = device;
             let identity = create_node_options(device).read_stored_identity();
-            if let Some((lineage, server)) = identity.map_err(|error| device.attribute_error(error))? {
+            let identity = identity.map_err(|error| device.attribute_error(error))?;
+            if let Some((lineage, server)) = identity {
                 lineages.push((directory.as_path(), lineage));
                 stored_server = Some(server);
             }
@@ -51,7 +57,13 @@ impl Ownership {
                     histories.insert(DirectoryHistory { map_version, map_branch, ancestors });
                 }
                 None if replicas.is_empty() && target.get_status().fragment_count == 0 => continue,
-                None => possible_owners.push((directory.clone(), find_common_servers(replicas))),
+                None => {
+                    let servers = find_common_servers(replicas);
+                    if identity.is_none() && servers.len() != 1 && target.get_status().fragment_count > 0 {
+                        unverified_indexes.push(index);
+                    }
+                    possible_owners.push((directory.clone(), servers));
+                }
             }
             format_obstacle = Some(format!("{} has the data of a pool", directory.display()));
         }
@@ -61,12 +73,13 @@ impl Ownership {
             address,
             has_stored_map: stored_server.is_some(),
             possible_owners,
+            unverified_indexes,
         };
         stored_server.map_or(Ok(()), |server| ownership.check_server(server))?;
         Ok(ownership)
     }
 
-    /// Completes the verification once `node` has registered as `server`, and then names the owner in all directories.
+    /// Continues the verification once `node` has registered as `server`, and then names the owner in the verified directories.
     pub(crate) fn confirm_owner(&self, devices: &Devices, node: &PoolNode, server: ServerId) -> Result<()> {
         self.check_server(server)?;
         // By deleting the stored map, an operator accepts the pool's history.
@@ -82,16 +95,50 @@ impl Ownership {
                 )));
             }
         }
+        let owner = self.create_owner(node);
+        for (index, device) in devices.iter_open().enumerate() {
+            match self.unverified_indexes.contains(&index) {
+                true => devices.selector.set_unverified(index, true),
+                false => device.target.assign_owner(&owner),
+            }
+        }
+        Ok(())
+    }
+
+    /// Names the owner in the remaining directories, once the groups' indexes show that their fragments are no other server's.
+    pub(crate) async fn verify_fragments(
+        &self,
+        devices: &Devices,
+        node: &PoolNode,
+        maintenance: &Maintenance,
+    ) -> Result<()> {
+        let unverified = devices.iter_open().enumerate().filter(|(index, _)| self.unverified_indexes.contains(index));
+        let verifications = unverified.map(async |(index, Device { directory, target })| {
+            if let Some(holders) = maintenance.find_foreign_holders(target).await {
+                return Err(Error::InvalidArgument(format!(
+                    "data directory {} has the fragments of servers {:?}, which lack them or do not answer; return it to its \
+                     server, or start those servers first if it is this server's",
+                    directory.display(),
+                    Vec::from_iter(holders.iter().map(|holder| holder.0))
+                )));
+            }
+            target.assign_owner(&self.create_owner(node));
+            devices.selector.set_unverified(index, false);
+            maintenance.handle_owner_assigned();
+            Ok(())
+        });
+        try_join_all(verifications).await.map(drop)
+    }
+
+    fn create_owner(&self, node: &PoolNode) -> DirectoryOwner {
         let DirectoryHistory { map_version, map_branch, ancestors } = node.get_map_origin(OWNER_BRANCH_COUNT);
-        let owner = DirectoryOwner {
+        DirectoryOwner {
             pool_lineage: node.get_lineage(),
             map_version,
             map_branch,
             ancestors,
             address: self.address.clone(),
-        };
-        devices.iter_open().for_each(|device| device.target.assign_owner(&owner));
-        Ok(())
+        }
     }
 
     fn check_server(&self, server: ServerId) -> Result<()> {

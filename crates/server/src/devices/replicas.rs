@@ -153,6 +153,11 @@ impl ReplicaStore {
     /// replicas next, and call [`Self::finish_move`] once they are durable.
     pub(crate) fn begin_move(&mut self) -> Option<u64> {
         let old_index = self.current_index;
+        let target = &self.selector.get_targets()[old_index];
+        // The replicas on an unverified device may be another server's too.
+        if !self.keys.is_empty() && target.is_open() && target.get_owner().is_none() {
+            return None;
+        }
         self.current_index = self.selector.choose_log_index(self.home_index, old_index);
         (self.current_index != old_index).then(|| {
             self.superseded_copies.extend(std::mem::take(&mut self.keys).into_iter().map(|key| (old_index, key)));

@@ -119,8 +119,16 @@ impl TargetSelector {
     }
 
     pub(crate) fn set_slow(&self, index: usize, is_slow: bool) {
+        self.update_condition(index, |condition| condition.is_slow = is_slow);
+    }
+
+    pub(super) fn set_unverified(&self, index: usize, is_unverified: bool) {
+        self.update_condition(index, |condition| condition.is_unverified = is_unverified);
+    }
+
+    fn update_condition(&self, index: usize, update: impl FnOnce(&mut DeviceCondition)) {
         self.conditions.send_modify(|conditions| {
-            conditions[index].is_slow = is_slow;
+            update(&mut conditions[index]);
             self.preferences[index].store(conditions[index].get_preference() as u8, Ordering::Relaxed);
         });
     }
