@@ -7,8 +7,13 @@ checkpoints failed with `NoSpace`.
 
 **Cause.** Only a server with a failed disk reported a shortage of space.
 
-**Tried and undone.** In bf11799, a nearly full server asked to be marked slow if most sampled peers were over a quarter larger, and both
-cases passed. But `history_is_correct_with_exhausted_fragment_space` makes two servers small, and could no longer exhaust the pool.
-The fix needs an equally strict replacement of that test.
+**Fix.** A nearly full server asks five peers for their status, and reports a shortage if most have more working disks, are over a
+quarter larger and have more room.
 
-**Tests.** The cases `disk_drain_stops_all_writes` and `unlisted_disk_stops_all_writes` are expected to fail.
+**Rejected.** A stored count of disks, which would mark every server after a disk was removed from each. Comparing sizes alone
+(bf11799), after which `history_is_correct_with_exhausted_fragment_space` could no longer exhaust servers with a low `capacity`.
+
+**Cost and limits.** A server checks its space every second, and a nearly full one sends five status requests every 3 s.
+A drain whose data does not fit does not finish. A server with as many disks as its peers, but smaller ones, still limits the pool.
+
+**Tests.** The cases `disk_drain_stops_all_writes` and `unlisted_disk_stops_all_writes`.

@@ -89,7 +89,7 @@ impl fmt::Display for SlowEvidence {
                 let [available, required] = [self.value, self.peer_value].map(|bytes| bytes >> 20);
                 return write!(
                     formatter,
-                    "available space {available} MiB after a disk failure; it needs {required} MiB"
+                    "available space {available} MiB on its remaining disks; it needs {required} MiB"
                 );
             }
             _ => (f64::from(1 << 20), " MiB/s"),

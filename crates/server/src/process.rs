@@ -144,7 +144,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
     let start_data_plane = async {
         ownership.confirm_owner(&devices, &node, node.wait_for_registration().await?.server)?;
         replica_moves.execute_moves(&devices).await;
-        let (credential, scrub_interval) = (key.credential, config.get_scrub_interval());
+        let (credential, scrub_interval) = (key.credential.clone(), config.get_scrub_interval());
         let plane = DataPlane::start(
             node.clone(),
             credential,
@@ -166,7 +166,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         Err(error) = start_data_plane => Err(error),
         error = devices.monitor_health(&node) => Err(error.into()),
         never = devices.move_pool_files(&node, pool_device_index) => match never {},
-        never = devices.monitor_space() => match never {},
+        never = devices.monitor_space(&node, &key.credential) => match never {},
         error = node.wait_for_failure() => Err(error.into()),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),

@@ -60,7 +60,7 @@ pub struct ServerCounters {
 pub trait SpeedSource: Send + Sync {
     /// Returns the current totals. It must not block.
     fn get_counters(&self) -> ServerCounters;
-    /// Returns evidence while the server lacks the space for its share, because it has lost a device. It must not block.
+    /// Returns evidence while the server lacks the space for its share. It must not block.
     fn find_space_shortage(&self) -> Option<SlowEvidence>;
     /// Steers new fragments away from a device, or back to it.
     fn set_device_slow(&self, device_index: usize, is_slow: bool);
