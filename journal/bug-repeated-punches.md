@@ -10,6 +10,6 @@
 
 **Rejected.** Skipping a punch unless a put precedes it, which leaves alternating puts and punches quadratic.
 
-**Cost.** A map of the write's punches. Separate writes, and truncations at different chunks, still scan once each.
+**Cost.** A map of the write's punches. Separate writes still scan once each.
 
 **Tests.** `repeated_punches_of_one_write_keep_only_the_puts_after_the_last`. The tester's case asserts a duration, so it is not kept.

@@ -3,6 +3,8 @@
 //! A write at epoch E ends each piece that it overlaps at E, and starts the uncovered remainders as new pieces at E.
 //! Cutting in time rather than in space keeps a snapshot's pieces as they were, however many writes follow.
 
+use std::ops::RangeInclusive;
+
 use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, Extent, ObjectId};
 
 use crate::bounds::Bounds;
@@ -27,15 +29,15 @@ impl Container {
         self.write_piece(chunk_slot, ExtentPiece::new(Bounds::from(&region.bounds), epoch, ExtentRef::NONE));
     }
 
-    /// Hides at `epoch` all that was written at or below it to one object from `first_chunk` on, or to all objects.
+    /// Hides at `epoch` all that was written at or below it to `chunks` of one object, or to all objects.
     pub fn hide_chunks(
         &mut self,
         object: Option<ObjectId>,
-        first_chunk: u64,
+        chunks: RangeInclusive<u64>,
         epoch: Epoch,
         is_selected: impl Fn(&Chunk) -> bool,
     ) {
-        for chunk_slot in self.chunks.list_slots(object, first_chunk, is_selected) {
+        for chunk_slot in self.chunks.list_slots(object, chunks, is_selected) {
             self.hide_box(chunk_slot, None, epoch, epoch);
             self.remove_chunk_if_empty(chunk_slot);
         }
@@ -49,7 +51,7 @@ impl Container {
         epoch: Epoch,
         is_selected: impl Fn(&Chunk) -> bool,
     ) {
-        for chunk_slot in self.chunks.list_slots(object, 0, is_selected) {
+        for chunk_slot in self.chunks.list_slots(object, 0..=u64::MAX, is_selected) {
             let mut pieces =
                 self.chunks.slab[chunk_slot].copy_pieces(&Filter::select_visible(&[], restored_epoch), |_| true);
             pieces.sort_unstable();

@@ -138,12 +138,12 @@ impl ChunkTable {
     pub fn list_slots(
         &self,
         object: Option<ObjectId>,
-        first_chunk: u64,
+        chunks: RangeInclusive<u64>,
         is_selected: impl Fn(&Chunk) -> bool,
     ) -> Vec<u32> {
         let (first, last) = (object.unwrap_or(ObjectId(0)), object.unwrap_or(ObjectId(u128::MAX)));
         self.slots
-            .range(ChunkKey::make_range((first, first_chunk), (last, u64::MAX)))
+            .range(ChunkKey::make_range((first, *chunks.start()), (last, *chunks.end())))
             .map(|(_, &slot)| slot)
             .filter(|&slot| is_selected(&self.slab[slot]))
             .collect()

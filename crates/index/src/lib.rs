@@ -45,6 +45,7 @@ mod stripe;
 mod stripes;
 mod swap;
 mod tree;
+mod truncations;
 mod update;
 mod value_table;
 mod values;

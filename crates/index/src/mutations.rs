@@ -9,6 +9,7 @@ use crate::container::{Container, StripeSlots};
 use crate::expiry::{PunchScope, Subject};
 use crate::piece::LAST_EPOCH;
 use crate::stripe::Origin;
+use crate::truncations::Truncations;
 use crate::update::IndexUpdate;
 
 impl Container {
@@ -48,18 +49,27 @@ impl Container {
         for (tick_count, mutations) in (0..).zip(&update.writes) {
             let epoch = first_epoch.add_ticks(tick_count).min(LAST_EPOCH);
             self.last_epoch = self.last_epoch.max(epoch);
+            let mut truncations = Truncations::default();
             for mutation in iter_effective_mutations(mutations) {
                 match mutation {
                     Mutation::PunchValue(key)
                         if !needs_all_tombstones && self.values.find_visible(key, epoch).is_none() => {}
-                    _ => self.apply_mutation(mutation, &slots, epoch, has_intents),
+                    _ => self.apply_mutation(mutation, &slots, epoch, has_intents, &mut truncations),
                 }
             }
         }
         inline_slots.into_iter().for_each(|(_, slot)| self.stripes.release_stripe(slot));
     }
 
-    fn apply_mutation(&mut self, mutation: &Mutation, slots: &StripeSlots, epoch: Epoch, has_intents: bool) {
+    fn apply_mutation(
+        &mut self,
+        mutation: &Mutation,
+        slots: &StripeSlots,
+        epoch: Epoch,
+        has_intents: bool,
+        truncations: &mut Truncations,
+    ) {
+        truncations.record_changes(mutation);
         match mutation {
             // An intent that was checked before its object was destroyed must not leave bytes that nothing deletes.
             Mutation::WriteExtents { object, .. }
@@ -75,6 +85,9 @@ impl Container {
             Mutation::PunchDkey { object, dkey } => self.punch_scope(PunchScope::Dkey(*object, dkey.clone()), epoch),
             Mutation::PunchObject(object) => self.punch_scope(PunchScope::Object(*object), epoch),
             Mutation::PunchChunks { object, first_chunk } => {
+                for chunks in truncations.record_truncation(*object, *first_chunk) {
+                    self.hide_chunks(Some(*object), chunks, epoch, |_| true);
+                }
                 self.punch_scope(PunchScope::Chunks(*object, *first_chunk), epoch)
             }
             Mutation::DestroyObject(object) => self.destroy_object(*object, epoch),
@@ -112,10 +125,10 @@ impl Container {
 
     fn punch_scope(&mut self, scope: PunchScope, epoch: Epoch) {
         match scope {
-            PunchScope::Container => self.hide_chunks(None, 0, epoch, |_| true),
-            PunchScope::Object(object) => self.hide_chunks(Some(object), 0, epoch, |_| true),
-            PunchScope::Chunks(object, first_chunk) => self.hide_chunks(Some(object), first_chunk, epoch, |_| true),
-            PunchScope::Dkey(..) => {}
+            PunchScope::Container => self.hide_chunks(None, 0..=u64::MAX, epoch, |_| true),
+            PunchScope::Object(object) => self.hide_chunks(Some(object), 0..=u64::MAX, epoch, |_| true),
+            // The caller hides the chunks of a truncation.
+            PunchScope::Chunks(..) | PunchScope::Dkey(..) => {}
         }
         self.finish_punch(scope, epoch);
     }
@@ -138,7 +151,7 @@ impl Container {
         }
         if epoch < self.last_epoch {
             // These extents would have been refused, had the destruction been applied first.
-            self.hide_chunks(Some(object), 0, self.last_epoch, |_| true);
+            self.hide_chunks(Some(object), 0..=u64::MAX, self.last_epoch, |_| true);
         }
         self.destroyed_objects.insert(object, epoch);
         self.expiries.insert((epoch, Subject::Tombstone(Box::new(object))));
@@ -150,7 +163,7 @@ impl Container {
     fn roll_back(&mut self, object: Option<ObjectId>, restored_epoch: Epoch, epoch: Epoch, copies_all_chunks: bool) {
         let scope = object.map_or(PunchScope::Container, PunchScope::Object);
         let is_copied = |chunk: &Chunk| copies_all_chunks || chunk.last_epoch > restored_epoch;
-        self.hide_chunks(object, 0, epoch, is_copied);
+        self.hide_chunks(object, 0..=u64::MAX, epoch, is_copied);
         self.finish_punch(scope.clone(), epoch);
         self.restore_chunks(object, restored_epoch, epoch, is_copied);
         self.unarchive_visible(object, restored_epoch);

@@ -279,3 +279,30 @@ fn repeated_punches_of_one_write_keep_only_the_puts_after_the_last() {
         assert_eq!(Vec::from_iter(visible), [199_999]);
     }
 }
+
+#[test]
+fn truncations_of_one_write_hide_only_the_earlier_extents() {
+    // One scan per truncation would take 11 billion steps.
+    const CHUNK_COUNT: u64 = 150_000;
+    let regions = Vec::from_iter((0..CHUNK_COUNT).map(|chunk| make_region(chunk, &[(0, 1)])));
+    let mut driver = Driver::default();
+    let old_epoch = driver.write(&regions);
+    let mut part = make_write(2, OBJECT, &regions);
+    let extents = std::mem::take(get_extents(&mut part));
+    let write_chunk = |chunk: u64| {
+        let extents = vec![extents[chunk as usize].clone()];
+        Mutation::WriteExtents { object: OBJECT, validated_epoch: Epoch::ZERO, extents }
+    };
+    let punch_chunks = |first_chunk| Mutation::PunchChunks { object: OBJECT, first_chunk };
+    let mutations = (4..CHUNK_COUNT).flat_map(|chunk| [write_chunk(chunk), punch_chunks(chunk)]);
+    let last_mutations = [punch_chunks(2), write_chunk(3), write_chunk(5), punch_chunks(5), write_chunk(6)];
+    part.writes[0] = mutations.chain(last_mutations).collect();
+    let new_epoch = driver.commit(&make_update(part));
+    let list_visible_chunks = |epoch| {
+        let is_visible =
+            |region: &&ChunkRegion| !driver.find_extents(vec![(*region).clone()], epoch).unwrap().is_empty();
+        Vec::from_iter(regions.iter().filter(is_visible).map(|region| region.chunk))
+    };
+    assert_eq!(list_visible_chunks(new_epoch), [0, 1, 3, 6]);
+    assert_eq!(list_visible_chunks(old_epoch).len(), regions.len());
+}
