@@ -280,6 +280,8 @@ Models found these, as testers or by reading.
 - [overwritten-column](bug-overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-strings](bug-overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
+- [client-mtu-fault](bug-client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
+- [server-mtu-fault](bug-server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
 - [partial-link-faults](bug-partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [paused-exclusion](bug-paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Caller;
+use crate::detector::PaddedPing;
 use crate::leader::HorizonLimits;
 use crate::raft::{LogId, RecoveryPlan, VoterId, VoterRequest};
 use crate::relay::MergeableRequest;
@@ -54,6 +55,10 @@ pub(crate) enum PeerRequest {
     PingInstance(ServerInstance),
     /// Answered by the `u64` that identifies the server's process.
     GetProcessToken,
+    /// Tests whether full-sized packets pass.
+    PingPadded(PaddedPing),
+    /// Asks for such a test of the sender, whose own large packets reach no peer. Answered at once by `()`.
+    CheckLargePackets(ServerInstance),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -161,6 +161,11 @@ impl Node {
                     return Err(Error::Unavailable(format!("server {} is not {instance:?}", self.get_address())));
                 }
                 PeerRequest::Ping | PeerRequest::PingInstance(_) => encode_reply(&()),
+                PeerRequest::PingPadded(ping) => encode_reply(&detector::answer_padded_ping(self, &ping)),
+                PeerRequest::CheckLargePackets(sender) => {
+                    detector::start_large_packet_check(self, sender);
+                    encode_reply(&())
+                }
                 PeerRequest::GetUpdate(known) => encode_reply(&self.view.get_state().publication.compute_update(known)),
                 PeerRequest::GetProcessToken => encode_reply(&self.process_token),
                 PeerRequest::MeasureDisk => encode_reply(&detector::measure_disk(self).await?),

@@ -34,7 +34,7 @@ use crate::credential::Credential;
 use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
 use crate::dial::connect_address;
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
-use crate::handshake::{Destination, HANDSHAKE_TIMEOUT, authenticate_server};
+use crate::handshake::{Destination, HANDSHAKE_TIMEOUT, authenticate_server, exchange_echo};
 use crate::link::{GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
@@ -93,6 +93,7 @@ struct Connection {
     address: String,
     outbox: Outbox<()>,
     requests: Mutex<RequestTable>,
+    has_partial_frame: AtomicBool,
     is_closed: AtomicBool,
     closed: Notify,
 }
@@ -209,6 +210,12 @@ impl Connector {
         (requests.outstanding.count_requests() > 0).then(|| requests.wait_start_time.elapsed())
     }
 
+    /// Returns whether the start of a frame has arrived from `address`, but not its end.
+    pub fn has_partial_frame(&self, address: &str) -> bool {
+        let connections = self.0.connections.read();
+        connections.get(address).is_some_and(|connection| connection.has_partial_frame.load(Ordering::Relaxed))
+    }
+
     /// Returns whether a payload that was sent to `address` is unanswered.
     pub fn has_outstanding_payload(&self, address: &str) -> bool {
         self.0
@@ -236,6 +243,9 @@ impl Connector {
 
     /// Closes the connection to `address`, which fails its outstanding requests.
     pub fn close_connection(&self, address: &str) {
+        if let Some(unresponsive_time) = self.get_unresponsive_time(address) {
+            self.0.dialer.siblings.tunnel_routes.record_close(address, unresponsive_time);
+        }
         let connection = self.0.connections.write().remove(address);
         if let Some(connection) = connection {
             connection.close_locally();
@@ -278,6 +288,7 @@ impl Connection {
             address: address.to_owned(),
             outbox: Outbox::new(),
             requests: Mutex::new(requests),
+            has_partial_frame: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             closed: Notify::new(),
         }
@@ -429,11 +440,24 @@ impl ConnectionTask {
         };
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await;
         let stamp = handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
-        let mut history = self.dialer.siblings.history.lock();
-        *history = stamp.max(*history);
+        {
+            let mut history = self.dialer.siblings.history.lock();
+            *history = stamp.max(*history);
+        }
         crate::dial::record_handshake(connect_time.elapsed());
         bound_retransmission_timeout(&stream, connect_time.elapsed());
         self.dialer.siblings.is_credential_verified.store(true, Ordering::Relaxed);
+        let routes = &self.dialer.siblings.tunnel_routes;
+        if !self.dialer.is_any_server_accepted && routes.is_echo_needed(address, connect_time.elapsed()) {
+            let echo = timeout(HANDSHAKE_TIMEOUT, exchange_echo(&mut stream)).await;
+            // After a timeout no tunnel has passed either, and the next connection at least serves small requests.
+            if proxy_address.is_none() {
+                routes.clear_suspicion(address);
+            }
+            echo.map_err(|_| {
+                Error::Io(format!("no large packet passed within {HANDSHAKE_TIMEOUT:?}; check the MTU"))
+            })??;
+        }
         Ok(stream)
     }
 
@@ -452,6 +476,7 @@ impl ConnectionTask {
                 self.complete_request(frame, stream)?;
                 next_frame = reader.take_frame()?;
             }
+            self.connection.has_partial_frame.store(reader.has_unreturned_bytes(), Ordering::Relaxed);
             // The server counts a paced reply against its link until it is acknowledged.
             if unacknowledged_bytes >= UNSCHEDULED_BYTES_MAX {
                 unacknowledged_bytes = 0;

@@ -47,7 +47,7 @@ impl WireHeader {
 /// The type of a frame's message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FrameKind {
-    /// One step of the handshake.
+    /// One step of the handshake. After it, a client may send one with padding, which the server echoes.
     Handshake = 1,
     /// An `Error` that says why the server closes the connection.
     Refusal = 2,

@@ -32,6 +32,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Upper bounds of a frame from an unauthenticated peer.
 const CLIENT_FRAME_BYTES_MAX: usize = 512;
 const SERVER_FRAME_BYTES_MAX: usize = 1024;
+pub(crate) const ECHO_PADDING: &[u8] = &[0; crate::LARGE_PACKET_BYTES];
 
 type Nonce = [u8; 16];
 type Proof = [u8; SECRET_BYTES];
@@ -205,6 +206,12 @@ fn encode_transcript(
 
 fn create_proof_error(identity: &Identity) -> Error {
     Error::PermissionDenied(format!("the secret of credential {} does not match the server's key", identity.claims.id))
+}
+
+/// Returns once full-sized packets have passed in both directions. It must directly follow [`authenticate_server`].
+pub(crate) async fn exchange_echo(stream: &mut TcpStream) -> Result<()> {
+    write_message(stream, FrameKind::Handshake, &ECHO_PADDING, SendFlags::empty()).await?;
+    read_message::<Vec<u8>>(stream, SERVER_FRAME_BYTES_MAX + ECHO_PADDING.len()).await.map(drop)
 }
 
 async fn write_message(stream: &TcpStream, kind: FrameKind, message: &impl Serialize, flags: SendFlags) -> Result<()> {

@@ -41,5 +41,5 @@ pub use pool_file::{PoolFile, write_private_file};
 pub use resolver::{refresh_address, resolve_address};
 pub use responder::{ReplyObserver, Responder};
 pub use server::{Service, serve};
-pub use socket::{bind_listener, configure_stream};
+pub use socket::{LARGE_PACKET_BYTES, bind_listener, configure_stream};
 pub use unread_payload::UnreadPayload;

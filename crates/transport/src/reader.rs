@@ -148,6 +148,11 @@ impl<'a> FrameReader<'a> {
         }
     }
 
+    /// Returns whether bytes have arrived that no frame has returned.
+    pub(crate) fn has_unreturned_bytes(&self) -> bool {
+        self.start < self.end
+    }
+
     /// Receives bytes without waiting for the peer, and returns whether there were any.
     pub(crate) async fn receive_available_bytes(&mut self) -> Result<bool> {
         let limit = self.reserve_space().await?;

@@ -12,6 +12,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+/// Exceeds a jumbo frame, so this many bytes in one system call test a link's largest packets.
+pub const LARGE_PACKET_BYTES: usize = 10 << 10;
 /// The kernel accepts no more data while this much is unsent. The rest waits in the outbox, where a commit can
 /// overtake it. A granted fragment fits, so it needs no second wakeup of its sender.
 const KERNEL_UNSENT_BYTES_MAX: u32 = 272 << 10;

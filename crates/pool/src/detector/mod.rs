@@ -7,6 +7,7 @@
 mod delays;
 mod disk;
 mod investigation;
+mod large_packets;
 mod reports;
 mod timer;
 
@@ -26,6 +27,7 @@ use delays::Delays;
 pub(crate) use disk::measure_disk;
 use investigation::investigate_server;
 pub(crate) use investigation::{examine_link, is_answering_pings, is_reachable_through, is_serving_requests};
+pub(crate) use large_packets::{PaddedPing, answer_padded_ping, is_dropping_large_packets, start_large_packet_check};
 pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_report};
 use timer::KernelTimer;
 
@@ -57,7 +59,7 @@ pub(crate) enum FailureKind {
     Silent,
     /// It answers only indirect pings.
     Unreachable,
-    /// It answers pings, but no requests, or its process has not registered.
+    /// It answers pings, but no requests or only small ones, or its process has not registered.
     NotServing,
     /// Its disk makes no progress, while those of its peers do.
     DiskHung,
@@ -70,6 +72,7 @@ enum Check {
     /// A voter's confirmation that the leader has failed.
     Leadership,
     Service,
+    LargePackets,
     Disk,
 }
 
@@ -78,6 +81,7 @@ impl Check {
     fn get_concurrency_max(self) -> usize {
         match self {
             Self::Liveness => 32,
+            Self::LargePackets => 8,
             Self::Leadership | Self::Service | Self::Disk => 4,
         }
     }
@@ -187,6 +191,7 @@ pub(crate) fn handle_report(node: &Arc<Node>, suspect: ServerInstance, is_refuse
     start_investigation(node, suspect, Duration::ZERO);
     if !is_refused {
         start_service_check(node, suspect);
+        start_large_packet_check(node, suspect);
     }
 }
 

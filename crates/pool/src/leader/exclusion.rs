@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep};
 use super::Leader;
 use crate::MembershipChange;
 use crate::detector::{
-    FailureKind, Report, confirm_failure, examine_link, is_answering_pings, is_reachable_through, is_serving_requests,
+    FailureKind, Report, confirm_failure, examine_link, is_answering_pings, is_dropping_large_packets,
+    is_reachable_through, is_serving_requests,
 };
 use crate::node::{Node, run_with_timeout};
 
@@ -179,7 +180,7 @@ impl Leader {
                 confirm_failure(node, suspect, &address, unresponsive_time).await.then_some(suspect)
             }
             // The reporter's test was on new connections, so a success elsewhere means a broken link.
-            FailureKind::NotServing if is_serving_requests(node, &address).await => {
+            FailureKind::NotServing if is_serving_all_sizes(node, suspect.server, &address).await => {
                 (reporter != suspect).then(|| choose_end(None))?
             }
             FailureKind::Unreachable => {
@@ -210,13 +211,19 @@ impl Leader {
                 return Ok(());
             }
         }
-        if !is_answering_pings(node, &entry.address).await || !is_serving_requests(node, &entry.address).await {
+        if !is_answering_pings(node, &entry.address).await
+            || !is_serving_all_sizes(node, instance.server, &entry.address).await
+        {
             return Ok(());
         }
         tracing::info!(server = %instance.server, "readmitting a server");
         self.suspects.lock().record_readmission(Instant::now(), instance);
         self.change_membership(MembershipChange::Readmit(instance)).await
     }
+}
+
+async fn is_serving_all_sizes(node: &Node, server: ServerId, address: &str) -> bool {
+    is_serving_requests(node, address).await && !is_dropping_large_packets(node, server, address).await
 }
 
 #[cfg(test)]

@@ -191,6 +191,12 @@ impl Default for SpeedMonitor {
 }
 
 impl SpeedMonitor {
+    /// Returns the bytes of the payloads that this server has received, or sent.
+    pub(crate) fn get_payload_bytes(&self, is_received: bool) -> u64 {
+        let counters = self.source.get().map(|source| source.get_counters());
+        counters.map_or(0, |counters| if is_received { counters.received } else { counters.sent }.byte_count)
+    }
+
     /// Returns why the device of `device_index`, or with `None` the whole server, is slow.
     pub fn get_evidence(&self, device_index: Option<usize>) -> Option<SlowEvidence> {
         if device_index.is_some() {

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const SMALL_REQUEST_BYTES_MAX: usize = 900;
 
 #[derive(Default)]
 pub struct Faults {
@@ -28,6 +29,8 @@ pub struct Faults {
     pub is_paused: AtomicBool,
     /// Leaves TCP requests unanswered, as a hung data thread would.
     pub is_ignoring_requests: AtomicBool,
+    /// Stops reading a connection at its first request above `SMALL_REQUEST_BYTES_MAX`, as after an MTU mismatch.
+    pub is_dropping_large_requests: AtomicBool,
     pub disk_stall_start: Mutex<Option<Instant>>,
 }
 
@@ -65,7 +68,9 @@ impl Service for PeerService {
             return responder.send(self.build_status().map(|status| Response::Status(Box::new(status))));
         }
         let Request::PoolPeer(message) = request else { panic!("a pool node sent {request:?}") };
-        while self.faults.is_ignoring_requests.load(Ordering::Relaxed) {
+        while self.faults.is_ignoring_requests.load(Ordering::Relaxed)
+            || message.len() > SMALL_REQUEST_BYTES_MAX && self.faults.is_dropping_large_requests.load(Ordering::Relaxed)
+        {
             sleep(POLL_INTERVAL).await;
         }
         let (node, mut handlers) = (self.node.clone(), self.handlers.lock());

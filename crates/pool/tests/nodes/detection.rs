@@ -76,6 +76,29 @@ async fn reports_exclude_only_the_server_that_answers_no_requests() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_exclude_only_the_server_that_receives_no_large_requests() {
+    let cluster = Cluster::start(8).await;
+    let (voters, version) = (cluster.list_voters().await, cluster.get_latest_map().version);
+    let victim = (0..8).find(|index| !voters.contains(index)).unwrap();
+    cluster.get_faults(victim).is_dropping_large_requests.store(true, Ordering::Relaxed);
+    let repeat_reports = async {
+        for suspect in [victim, voters[2]].into_iter().cycle() {
+            let report =
+                PoolRequest::ReportUnreachable { instance: cluster.get_instance(suspect).await, is_refused: false };
+            cluster.execute(voters[1], report).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        () = repeat_reports => unreachable!(),
+        () = cluster.wait_for_state(victim, ServerState::Down) => {}
+    }
+    assert_eq!(cluster.get_latest_map().version.0, version.0 + 1);
+    cluster.get_faults(victim).is_dropping_large_requests.store(false, Ordering::Relaxed);
+    cluster.wait_for_state(victim, ServerState::Up).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn automatic_exclusion_pauses_when_too_many_servers_fail() {
     let mut cluster = Cluster::start(12).await;
     let voters = cluster.list_voters().await;

@@ -1,12 +1,15 @@
 //! Reaches a server through another one, if the pool map lists it but this client's own link to it is broken.
 //!
 //! The *proxy* only copies bytes, so the destination authenticates and authorizes the client as usual.
+//!
+//! A link that drops only large packets passes every handshake. So after a silent connection, the next one counts as open only
+//! once it has passed a large echo.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{Error, MapVersion, PoolMap, Result, ServerId, draw_random_id};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, watch};
@@ -24,11 +27,15 @@ const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
 /// The bound of a session's concurrent attempts. If more connects are late, the cause is congestion.
 const ATTEMPT_COUNT_MAX: usize = 2;
+/// A slower handshake shows congestion, which explains the silence, and to which an echo would add.
+const ECHO_HANDSHAKE_DURATION_MAX: Duration = Duration::from_millis(500);
 
 pub(super) struct TunnelRoutes {
     pub map: watch::Sender<Option<Arc<PoolMap>>>,
     /// When the first direct connect since the last successful one began, and the server's `changed_version` then.
     connect_times: Mutex<HashMap<ServerId, (MapVersion, Instant)>>,
+    /// The addresses whose direct link has not been tested since a silent connection was closed.
+    suspected_addresses: Mutex<HashSet<String>>,
     attempts: Semaphore,
 }
 
@@ -37,12 +44,28 @@ impl Default for TunnelRoutes {
         Self {
             map: watch::Sender::default(),
             connect_times: Mutex::default(),
+            suspected_addresses: Mutex::default(),
             attempts: Semaphore::new(ATTEMPT_COUNT_MAX),
         }
     }
 }
 
 impl TunnelRoutes {
+    /// Notes that a connection to `address` is closed after it has been silent for `unresponsive_time`.
+    pub fn record_close(&self, address: &str, unresponsive_time: Duration) {
+        if unresponsive_time >= TUNNEL_DELAY && self.map.borrow().is_some() {
+            self.suspected_addresses.lock().insert(address.to_owned());
+        }
+    }
+
+    pub fn is_echo_needed(&self, address: &str, handshake_duration: Duration) -> bool {
+        handshake_duration <= ECHO_HANDSHAKE_DURATION_MAX && self.suspected_addresses.lock().contains(address)
+    }
+
+    pub fn clear_suspicion(&self, address: &str) {
+        self.suspected_addresses.lock().remove(address);
+    }
+
     /// Returns the server at `address` and the time from which a tunnel to it is tried, unless the map lacks it.
     fn begin_connect(&self, address: &str) -> Option<(ServerId, Instant)> {
         let map = self.map.borrow().clone()?;

@@ -20,6 +20,7 @@ use super::service::Service;
 use crate::authorization::authorize;
 use crate::credential::Identity;
 use crate::frame::{ANNOUNCEMENT_COUNT_MAX, Frame, FrameKind};
+use crate::handshake::ECHO_PADDING;
 use crate::link::{TransferId, Waiter};
 use crate::payload_queue::PayloadQueue;
 use crate::reader::FrameReader;
@@ -40,6 +41,7 @@ pub(super) struct Connection<'a, S> {
     announcements: HashMap<u64, Announcement>,
     /// Otherwise the peer has no standing window.
     has_announced: bool,
+    has_echoed: bool,
     reordered_packet_count: u32,
 }
 
@@ -66,6 +68,7 @@ impl<'a, S: Service> Connection<'a, S> {
             stream,
             announcements: HashMap::default(),
             has_announced: false,
+            has_echoed: false,
             reordered_packet_count: 0,
         }
     }
@@ -99,6 +102,10 @@ impl<'a, S: Service> Connection<'a, S> {
             }
             FrameKind::Cancellation => self.cancel_request(frame.request_id),
             FrameKind::Probe => {}
+            FrameKind::Handshake if !self.has_echoed => {
+                self.has_echoed = true;
+                self.channel.send_control_frame(FrameKind::Handshake, 0, &ECHO_PADDING);
+            }
             _ => {
                 let (transfer, accepted) = (self.find_transfer(&frame), self.accept_request(&frame).await?);
                 self.record_delivery(
