@@ -282,6 +282,7 @@ Models found these, as testers or by reading.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
 - [client-mtu-fault](bug-client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
 - [server-mtu-fault](bug-server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
+- [stale-quota-usage](bug-stale-quota-usage.md): A quota refused a write that fitted after a small deletion.
 - [partial-link-faults](bug-partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [paused-exclusion](bug-paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.

@@ -181,7 +181,7 @@ pub enum Action {
     /// This host began or stopped serving the group, or its members changed, or its index may have stripes to rewrite
     /// or has made memory short.
     GroupChanged(GroupId),
-    /// A quota has refused a write that may fit after the end of the history window.
+    /// A quota has refused a write that may fit the exact usage, or after the end of the history window.
     QuotaRefused {
         /// The container.
         container: ContainerId,

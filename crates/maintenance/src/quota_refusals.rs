@@ -1,4 +1,4 @@
-//! Ends the history window of a container if that lets a write fit which its quota has refused.
+//! Publishes a container's exact usage, or ends its history window, if that lets a write fit which its quota has refused.
 //!
 //! That depends on all groups, so for each container the leader of one *deciding group* collects the refusals and asks them.
 
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{ContainerId, Error, GroupId, GroupReply, GroupRequest, Result};
+use epochstore_protocol::{ContainerId, Error, GroupId, GroupReply, GroupRequest, PoolRequest, Quota, Request, Result};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -53,9 +53,22 @@ async fn handle_refusal(context: &Context, container: ContainerId, write_bytes: 
         let report = GroupRequest::ReportQuotaRefusal { container, write_bytes };
         return context.session.call_group(deciding_group, report).await.map(drop);
     }
+    let get_quota = || context.get_catalog().quotas.get(&container).copied();
+    if get_quota().is_some_and(|quota| quota.may_fit_exact_usage(write_bytes)) {
+        // The answer from the pool service's leader also updates the catalog of the server that has forwarded the request.
+        context
+            .session
+            .call_server(context.instance.server, Request::Pool(PoolRequest::PublishUsage(container)))
+            .await?;
+    }
+    let is_reclamation_needed =
+        |quota: &Quota| write_bytes > quota.get_remaining_bytes() && quota.is_reclamation_useful(write_bytes);
+    if !get_quota().as_ref().is_some_and(is_reclamation_needed) {
+        return Ok(());
+    }
     let estimates = (0..group_count).map(|group| fetch_retained_bytes(context, GroupId(group), container));
     let required_bytes = try_join_all(estimates).await?.into_iter().fold(write_bytes, u64::saturating_add);
-    if context.get_catalog().quotas.get(&container).is_some_and(|quota| required_bytes <= quota.limit_bytes) {
+    if get_quota().filter(is_reclamation_needed).is_some_and(|quota| required_bytes <= quota.limit_bytes) {
         context.session.call_group(deciding_group, GroupRequest::EndHistoryWindow(container)).await?;
     }
     Ok(())

@@ -289,6 +289,8 @@ pub enum PoolRequest {
     },
     /// Answered by `Times`, by the receiving server itself.
     GetTimes,
+    /// Makes the catalog's usage of a container's quota the exact sum of the groups' reports. Answered by `Done`.
+    PublishUsage(ContainerId),
 }
 
 /// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.

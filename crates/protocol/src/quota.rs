@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, CatalogVersion, ContainerId, Error, GroupId, Result, RetentionPressure, StripeShape};
 
+/// See [`Quota::used_bytes`].
+const PRECISION_DIVISOR: u64 = 8;
+
 /// A container's quota. Sizes count fragments, parity included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
@@ -31,6 +34,21 @@ impl Quota {
             "container {name:?} uses about {} bytes of its quota of {}, and the write needs {byte_count} more",
             self.used_bytes, self.limit_bytes
         )))
+    }
+
+    /// Returns by how much `used_bytes` can differ from the sum of the groups' reports.
+    pub fn get_error_bytes_max(self) -> u64 {
+        self.limit_bytes.abs_diff(self.used_bytes) / PRECISION_DIVISOR
+    }
+
+    /// Returns whether a write of `byte_count` bytes could fit if `used_bytes` were exact.
+    pub fn may_fit_exact_usage(self, byte_count: u64) -> bool {
+        byte_count <= self.limit_bytes.saturating_sub(self.used_bytes.saturating_sub(self.get_error_bytes_max()))
+    }
+
+    /// Returns whether a report of a refused write of `byte_count` bytes could let its retry succeed.
+    pub fn is_refusal_worth_reporting(self, byte_count: u64) -> bool {
+        self.may_fit_exact_usage(byte_count) || self.is_reclamation_useful(byte_count)
     }
 
     /// Returns whether a refused write of `byte_count` bytes could fit if the history window ended, which the usage

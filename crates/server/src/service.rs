@@ -112,7 +112,7 @@ impl Service for ServerService {
             if let Some(quota) = catalog.quotas.get(&scope.container)
                 && let Err(error) = quota.check_write(&catalog, scope.container, *write_bytes)
             {
-                if quota.is_reclamation_useful(*write_bytes) {
+                if quota.is_refusal_worth_reporting(*write_bytes) {
                     self.get_data_plane()?.maintenance.handle_quota_refusal(scope.container, *write_bytes);
                 }
                 return Err(error);

@@ -158,6 +158,7 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         }
         PoolRequest::SetQuota { .. } => ("setting a quota", Right::Administer),
         PoolRequest::ReportUsage(_) => ("reporting the usage of a quota", Right::Serve),
+        PoolRequest::PublishUsage(_) => ("publishing the usage of a quota", Right::Serve),
         PoolRequest::ReportLogPositions(_) => ("reporting log positions", Right::Serve),
         PoolRequest::GetLogPositions(_) => ("reading log positions", Right::Serve),
         PoolRequest::GetTimes => ("reading the servers' time", Right::Connect),

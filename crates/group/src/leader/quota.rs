@@ -47,7 +47,7 @@ impl Leader {
         let reported_bytes = account.reported_bytes.unwrap_or(stored_bytes);
         let used_bytes = quota.used_bytes.saturating_add(stored_bytes).saturating_sub(reported_bytes).max(stored_bytes);
         let result = Quota { used_bytes, ..quota }.check_write(&context.catalog, container, byte_count);
-        if result.is_err() && quota.is_reclamation_useful(byte_count) {
+        if result.is_err() && quota.is_refusal_worth_reporting(byte_count) {
             context.actions.push_back(Action::QuotaRefused { container, write_bytes: byte_count });
         }
         result

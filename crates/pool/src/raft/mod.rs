@@ -96,6 +96,7 @@ impl Operation {
                     | PoolRequest::ReleaseLease { .. }
                     | PoolRequest::AdvanceHorizon { .. }
                     | PoolRequest::ReportUsage(_)
+                    | PoolRequest::PublishUsage(_)
                     | PoolRequest::ReportLogPositions(_)
             ),
             operation => {

@@ -390,6 +390,7 @@ impl PoolState {
                 reports.iter().try_for_each(|&report| self.record_usage(report))?;
                 return Ok(PoolReply::UsageRecorded(reports.clone()));
             }
+            &PoolRequest::PublishUsage(container) => self.publish_usage(container)?,
             PoolRequest::ReportLogPositions(reports) => {
                 reports.iter().for_each(|report| self.record_log_position(report));
                 return Ok(PoolReply::LogPositionsRecorded(reports.clone()));

@@ -11,8 +11,6 @@ use super::{PoolState, UNKNOWN_BRANCH};
 
 /// Upper bound of the count of quotas times the count of groups, because the state must fit into one message.
 const REPORT_COUNT_MAX: usize = 1 << 19;
-/// See [`Quota::used_bytes`].
-const PRECISION_DIVISOR: u64 = 8;
 
 /// The log position and the stored bytes in each group's latest report.
 pub(crate) type UsageTable = BTreeMap<ContainerId, BTreeMap<GroupId, (u64, u64)>>;
@@ -48,10 +46,16 @@ impl PoolState {
         let latest = self.usages.entry(container).or_default().entry(group).or_default();
         *latest = (log_position, stored_bytes).max(*latest);
         let used_bytes = self.sum_reported_bytes(container);
-        if used_bytes.abs_diff(quota.used_bytes) > quota.limit_bytes.abs_diff(quota.used_bytes) / PRECISION_DIVISOR {
+        if used_bytes.abs_diff(quota.used_bytes) > quota.get_error_bytes_max() {
             self.containers.put_quota(container, Some(Quota { used_bytes, ..quota }))?;
         }
         Ok(())
+    }
+
+    pub(super) fn publish_usage(&mut self, container: ContainerId) -> Result<()> {
+        let used_bytes = self.sum_reported_bytes(container);
+        let quota = self.get_catalog().quotas.get(&container).copied().filter(|quota| quota.used_bytes != used_bytes);
+        quota.map_or(Ok(()), |quota| self.containers.put_quota(container, Some(Quota { used_bytes, ..quota })))
     }
 
     /// Lets the next report of `group` count even if its new leader has adopted a shorter log.
