@@ -8,4 +8,5 @@
 **Fix.** So does `PermissionDenied`, in `mark_possibly_applied`, which retries and calls of several steps share. The cost is that a
 forbidden update whose first reply is lost also has an unknown outcome.
 
-**Tests.** The cases `denied_update_was_applied` and `revocation_within_call_reports_denied`.
+**Tests.** The cases `denied_update_was_applied` and `revocation_within_call_reports_denied`. A tester found that the fix also
+changed a read-only credential's deletion of an attempt, which can change nothing: `read_only_deletion_reports_unknown`.

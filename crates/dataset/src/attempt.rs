@@ -240,9 +240,10 @@ impl Run {
         // A job that died inside its commit has left this snapshot. It goes first, because it never expires and a repeated
         // deletion would not find an unlisted attempt.
         self.remove_marker(RunMarker::Candidate, attempt).await?;
+        let is_read_only = self.get_container().get_pool().is_read_only();
         remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status)
             .await
-            .map_err(Error::mark_possibly_applied)?;
+            .map_err(|error| if is_read_only { error } else { error.mark_possibly_applied() })?;
         // A running commit may have created it since, and found the attempt intact.
         self.remove_marker(RunMarker::Candidate, attempt).await.map_err(Error::mark_possibly_applied)?;
         Ok(true)
