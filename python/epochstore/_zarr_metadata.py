@@ -64,6 +64,8 @@ Node: TypeAlias = "AsyncArray[Any] | AsyncGroup"
 _OPTIMISTIC_ATTEMPT_COUNT = 2
 # A full pool admits the new shape in a commit that deletes this many chunks. See docs/limits.md.
 _BULK_REMOVAL_CHUNK_COUNT = 80
+# The value of an array's generation key lists the commit epochs of this many reverted appends.
+_REVERTED_APPEND_COUNT_MAX = 64
 _ATTRIBUTES_EPOCH_ATTRIBUTE = "_epochstore_attributes_epoch"
 _SHAPE_EPOCH_ATTRIBUTE = "_epochstore_shape_epoch"
 
@@ -77,6 +79,15 @@ class Resize(NamedTuple):
     deletes_chunks: bool
 
 
+class AppendedRegion(NamedTuple):
+    """Values outside an array's stored shape, which become visible with its new shape."""
+
+    array: AsyncArray[Any]
+    """A handle with the new shape."""
+    region: tuple[slice, ...]
+    values: Any
+
+
 class Assignment(NamedTuple):
     """What each chunk write of one assignment requires."""
 
@@ -87,6 +98,8 @@ class Assignment(NamedTuple):
 current_assignment: ContextVar[Assignment | None] = ContextVar("current_assignment", default=None)
 # If set, `resize` changes only its handle, and adds its arguments to this list.
 deferred_resizes: ContextVar[list[Resize] | None] = ContextVar("deferred_resizes", default=None)
+# The commit epoch of the append whose records the current assignment writes.
+current_append_epoch: ContextVar[int | None] = ContextVar("current_append_epoch", default=None)
 # Zarr removes attributes from the handle before it calls `update_attributes`, whose reload would restore them.
 _is_attribute_removed: ContextVar[Callable[[str], bool]] = ContextVar("is_attribute_removed", default=lambda _: False)
 
@@ -167,8 +180,43 @@ def _format_key(node: Node, name: str) -> str:
     return (node.store_path / name).path
 
 
-async def resize_arrays(resizes: Sequence[Resize]) -> int:
-    """Change the shapes of arrays of one store in one commit, and return its epoch."""
+async def _write_appended_regions(
+    transaction: Transaction, regions: Sequence[AppendedRegion], attempt_index: int
+) -> None:
+    """Write `regions` under their arrays' markers. The caller then adds the new shapes to `transaction`."""
+    transaction.marker = {}
+    for array, _, _ in regions:
+        transaction.marker |= ShapeMarker(array.shape, is_appending=True).build_update(array.path)
+    if attempt_index >= _OPTIMISTIC_ATTEMPT_COUNT:
+        await asyncio.to_thread(transaction.commit_updates)
+    for array, region, values in regions:
+        await array.setitem(region, values)
+    transaction.updates |= dict.fromkeys(transaction.marker)
+    transaction.marker = None
+
+
+async def _read_reverted_epochs(store: ConditionalStore, path: str) -> list[int]:
+    blob = await asyncio.to_thread(store._read_blob, format_generation_key(path), 0, None)
+    return [*json.loads(blob.data)] if blob and blob.data else []
+
+
+async def _fence_append(transaction: Transaction, array: AsyncArray[Any], append_epoch: int) -> None:
+    """Require that the append at `append_epoch` is the last change of `array`, and refuse its further assignments."""
+    if transaction.conditions[_format_key(array, _get_document_name(array))] != append_epoch:
+        raise StaleHandleError(f"another writer has changed Zarr array {array.name!r} after epoch {append_epoch}")
+    epochs = [*await _read_reverted_epochs(transaction.store, array.path), append_epoch]
+    value = json.dumps(epochs[-_REVERTED_APPEND_COUNT_MAX:]).encode()
+    transaction.updates[format_generation_key(array.path)] = memoryview(value)
+
+
+async def resize_arrays(
+    resizes: Sequence[Resize], regions: Sequence[AppendedRegion] = (), reverted_epoch: int | None = None
+) -> int:
+    """Change the shapes of arrays of one store in one commit, and return its epoch.
+
+    That commit also makes `regions` visible. With `reverted_epoch`, it reverts the append that committed at that epoch.
+    """
+    attempt_indexes = itertools.count()
     shrinks = [resize for resize in resizes if any(np.less(resize.shape, resize.array.shape))]
 
     async def apply_change(transaction: Transaction, deleted_chunk_count: int = 0) -> None:
@@ -181,10 +229,15 @@ async def resize_arrays(resizes: Sequence[Resize]) -> int:
                 arrays.append(await _reload_metadata(transaction, array, checks_shape=True))
             else:
                 arrays.append(await _prepare_resize(transaction, array, checks_shape=True))
+        if regions:
+            await _write_appended_regions(transaction, regions, next(attempt_indexes))
         for stored, resize in zip(arrays, resizes, strict=True):
             await stored._save_metadata(stored.metadata.update_shape(resize.shape))
         for array, shape, deletes_chunks in shrinks:
-            transaction.updates[format_generation_key(array.path)] = None
+            if reverted_epoch is None:
+                transaction.updates[format_generation_key(array.path)] = None
+            else:
+                await _fence_append(transaction, array, reverted_epoch)
             if deletes_chunks:
                 outer_shape = tuple(map(max, array.shape, outer_shapes.get(array.path) or array.shape))
                 transaction.updates |= ShapeMarker(outer_shape, is_appending=False).build_update(array.path)
@@ -227,13 +280,9 @@ async def _append_values(original: Method, array: AsyncArray[Any], data: Any, ax
         if len(values.shape) != len(shape) or values.shape != (*shape[:axis], values.shape[axis], *shape[axis + 1 :]):
             raise ValueError(f"data of shape={values.shape} cannot be appended to shape={shape} along axis={axis}")
         shape = (*shape[:axis], shape[axis] + values.shape[axis], *shape[axis + 1 :])
-        region = [slice(length - count, length) for length, count in zip(shape, values.shape, strict=True)]
+        region = tuple(slice(length - count, length) for length, count in zip(shape, values.shape, strict=True))
         resized = copy_with_shape(stored, shape)
-        transaction.marker = ShapeMarker(shape, is_appending=True).build_update(array.path)
-        if next(attempt_indexes) >= _OPTIMISTIC_ATTEMPT_COUNT:
-            await asyncio.to_thread(transaction.commit_updates)
-        await resized.setitem(tuple(region), values)
-        transaction.marker = transaction.updates[format_shape_marker_key(array.path)] = None
+        await _write_appended_regions(transaction, [AppendedRegion(resized, region, values)], next(attempt_indexes))
         await resized._save_metadata(resized.metadata)
         return shape
 
@@ -246,6 +295,8 @@ async def _validate_assignment(array: AsyncArray[Any], indexer: Any) -> Assignme
     """Refuse a selection outside the stored shape. Return the conditions under which it stays inside."""
     store, key = get_conditional_store(array.store_path), format_generation_key(array.path)
     (epoch,) = await asyncio.to_thread(store._read_epochs, [key])
+    if (append_epoch := current_append_epoch.get()) and append_epoch in await _read_reverted_epochs(store, array.path):
+        raise StaleHandleError(f"the append to Zarr array {array.name!r} at epoch {append_epoch} has been reverted")
     async with open_transaction(store) as transaction:
         stored = await _reload_metadata(transaction, array)
         if any(np.less(stored.shape, array.shape)) and _exceeds_shape(indexer, stored):

@@ -164,7 +164,10 @@ def decode_key(key: bytes) -> str:
 
 
 def format_generation_key(path: str) -> str:
-    """Return the key whose version every assignment to an array requires. Shrinking or deleting it removes the key."""
+    """Return the key whose version every assignment to an array requires.
+
+    Shrinking or deleting the array removes the key. Reverting an append adds that append's epoch to its value.
+    """
     return f"{INTERNAL_PREFIX}g{path}"
 
 

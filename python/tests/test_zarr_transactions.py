@@ -6,6 +6,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import itertools
+import pickle
 import subprocess
 import sys
 import threading
@@ -264,6 +265,75 @@ def test_failed_dataset_append_keeps_variables_aligned(store: ZarrStore) -> None
         if not has_run.is_set():
             break
     assert xarray.open_zarr(store).isel(time=[-1]).equals(build_record(commit_index))
+
+
+def build_records(values: list[int]) -> xarray.Dataset:
+    return xarray.Dataset({"a": ("time", values)}, {"time": values})
+
+
+def build_lazy_records(values: list[int], compute_block: Callable[[Any], Any]) -> xarray.Dataset:
+    records = build_records(values).chunk(time=1)
+    return records.copy(data={"a": records["a"].data.map_blocks(compute_block, meta=np.empty(0, int))})
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_failed_dataset_append_adds_all_records_or_none(store: ZarrStore, zarr_format: int) -> None:
+    encoding = {name: {"chunks": (2,)} for name in ("a", "time")}
+    for commit_index in itertools.count():
+        build_records([1]).to_zarr(store, mode="w", zarr_format=zarr_format, encoding=encoding)
+        with (
+            intercept_call(ZarrStore, "_commit_blobs", commit_index, raise_outage) as has_run,
+            contextlib.suppress(epochstore.UnavailableError),
+        ):
+            build_records([2] * 6).to_zarr(store, append_dim="time")
+        assert zarr.open_array(store, path="time")[:].tolist() == read_after_growth(store) in ([1], [1] + [2] * 6)
+        if not has_run.is_set():
+            break
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_consolidated", [False, True])
+def test_failed_dask_append_is_reverted(store: ZarrStore, zarr_format: int, is_consolidated: bool) -> None:
+    options: dict[str, Any] = {"zarr_format": zarr_format, "consolidated": is_consolidated}
+    build_records([1]).to_zarr(store, **options)
+    with pytest.raises(epochstore.UnavailableError):
+        build_lazy_records([2], lambda _: raise_outage()).to_zarr(store, append_dim="time", **options)
+    assert xarray.open_zarr(store, **options).equals(build_records([1]))
+    build_lazy_records([2], np.copy).to_zarr(store, append_dim="time", **options)
+    assert xarray.open_zarr(store, **options).equals(build_records([1, 2]))
+
+
+def test_task_of_reverted_append_cannot_overwrite_later_records(store: ZarrStore) -> None:
+    def capture_targets(sources: Any, targets: Any, **options: Any) -> None:
+        pickled_targets.extend(map(pickle.dumps, targets))
+        raise_outage()
+
+    pickled_targets: list[bytes] = []
+    build_records([1]).to_zarr(store)
+    for _ in range(2):
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.UnavailableError):
+            patch.setattr("dask.array.store", capture_targets)
+            build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
+    build_records([3]).to_zarr(store, append_dim="time")
+    for target in map(pickle.loads, pickled_targets):
+        with pytest.raises(epochstore.ConditionFailedError, match="reverted"):
+            target[1:2] = 2
+    assert xarray.open_zarr(store).equals(build_records([1, 3]))
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_failed_dask_append_keeps_later_records(store: ZarrStore, is_replaced: bool) -> None:
+    def append_and_fail(block: Any) -> None:
+        array = zarr.open_array(store, path="a")
+        if is_replaced:
+            array.resize(1)
+        array.append([3])
+        raise_outage()
+
+    build_records([1]).to_zarr(store)
+    with pytest.raises(epochstore.UnavailableError, match="records may remain"):
+        build_lazy_records([2], append_and_fail).to_zarr(store, append_dim="time")
+    assert zarr.open_array(store, path="a")[-1] == 3
 
 
 @pytest.mark.parametrize("version", ["3.1.2", "3.2.0"])
