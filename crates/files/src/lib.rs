@@ -48,5 +48,5 @@ pub use format::{FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind, is_same_shard};
 pub use metadata::{AttributeChanges, Metadata};
 pub use mount_source::MountSource;
 pub use observed_node::ObservedNode;
-pub use read::CACHE_LIFETIME;
+pub use read::{CACHE_LIFETIME, RangeVersion};
 pub use write_queue::QUEUED_WRITE_BYTES_MAX;

@@ -167,7 +167,7 @@ impl AsyncFilesystem for BackingOperations {
     ) -> Result<ReadResponse> {
         let inode = self.get_inode(number)?;
         inode
-            .serve_read(context, (handle, open_flags), offset, length, ReadTarget::BackingPages)
+            .serve_read((&self.0, context), (handle, open_flags), offset, length, ReadTarget::BackingPages)
             .await
             .map(ReadResponse::new)
     }

@@ -77,6 +77,9 @@ pub(crate) struct WriteCall {
     completed_count: Option<u64>,
 }
 
+/// The system call that has caused a read. Its `source` is the destination buffer, and `completed_count` counts reads.
+pub(crate) type ReadCall = WriteCall;
+
 impl WriteCall {
     /// Returns whether `later`, which has caused a request at `offset`, is this call rather than a repetition of it.
     pub(crate) fn is_same_call(&self, later: &Self, offset: u64) -> bool {
@@ -100,7 +103,7 @@ pub(crate) enum WriteSource {
 /// Returns `None` for io_uring, AIO and a caller that this process may not trace.
 pub(crate) async fn find_write_call(context: &RequestContext, target: INodeNo) -> Option<WriteCall> {
     let system_call = read_system_call(context).await?;
-    let SystemCall { number, arguments: [first, address, count, offset, _, flags], word_bytes } = system_call;
+    let SystemCall { number, arguments: [_, address, count, ..], word_bytes } = system_call;
     let source = match number {
         libc::SYS_write | libc::SYS_pwrite64 => WriteSource::Buffer { address, length: count },
         libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
@@ -109,6 +112,34 @@ pub(crate) async fn find_write_call(context: &RequestContext, target: INodeNo) -
         libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => WriteSource::Descriptor,
         _ => return None,
     };
+    describe_transfer(context, target, system_call, source, "syscw:").await
+}
+
+/// Like [`find_write_call`] for a read. It also returns `None` for a single buffer of at most `request_bytes`.
+pub(crate) async fn find_read_call(
+    context: &RequestContext,
+    target: INodeNo,
+    request_bytes: usize,
+) -> Option<ReadCall> {
+    let system_call = read_system_call(context).await?;
+    let SystemCall { number, arguments: [_, address, count, ..], word_bytes } = system_call;
+    let buffer = match number {
+        libc::SYS_read | libc::SYS_pread64 if count > request_bytes => WriteSource::Buffer { address, length: count },
+        libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => WriteSource::Vectors { address, count, word_bytes },
+        _ => return None,
+    };
+    describe_transfer(context, target, system_call, buffer, "syscr:").await
+}
+
+/// `counter_name` is the field of `/proc/THREAD/io` that counts calls such as `system_call`.
+async fn describe_transfer(
+    context: &RequestContext,
+    target: INodeNo,
+    system_call: SystemCall,
+    source: WriteSource,
+    counter_name: &str,
+) -> Option<WriteCall> {
+    let SystemCall { number, arguments: [first, _, count, offset, _, flags], word_bytes } = system_call;
     let flags = if number == libc::SYS_pwritev2 { flags as libc::c_int } else { 0 };
     let descriptor = if matches!(number, libc::SYS_splice | libc::SYS_copy_file_range) { count } else { first };
     let information = poll_process_file(context, &format!("fdinfo/{}", descriptor as u32)).await.unwrap_or_default();
@@ -122,12 +153,12 @@ pub(crate) async fn find_write_call(context: &RequestContext, target: INodeNo) -
                 || parse_field(&poll_process_file(context, "status").await?, "CoreDumping:") == Some(1)
         }
     };
-    let uses_position = matches!(number, libc::SYS_write | libc::SYS_writev)
-        || (number == libc::SYS_pwritev2 && offset.count_ones() as usize == 8 * word_bytes);
+    let uses_position = matches!(number, libc::SYS_write | libc::SYS_writev | libc::SYS_read | libc::SYS_readv)
+        || (matches!(number, libc::SYS_pwritev2 | libc::SYS_preadv2) && offset.count_ones() as usize == 8 * word_bytes);
     let position = parse_field(&information, "pos:").filter(|_| uses_position);
     let thread_id = context.pid() as libc::pid_t;
     let counters = poll_process_file(context, &format!("task/{thread_id}/io")).await.unwrap_or_default();
-    let completed_count = parse_field(&counters, "syscw:");
+    let completed_count = parse_field(&counters, counter_name);
     Some(WriteCall { thread_id, flags, source, has_other_target, system_call, position, completed_count })
 }
 
@@ -263,20 +294,25 @@ async fn is_i386_process(context: &RequestContext) -> bool {
 #[cfg(target_arch = "x86_64")]
 fn convert_i386_number(number: libc::c_long) -> libc::c_long {
     match number {
+        3 => libc::SYS_read,
         4 => libc::SYS_write,
         19 | 140 => libc::SYS_lseek,
         38 => libc::SYS_rename,
         302 | 353 => libc::SYS_renameat,
         93 | 194 => libc::SYS_ftruncate,
         118 | 148 => libc::SYS_fsync,
+        145 => libc::SYS_readv,
         146 => libc::SYS_writev,
+        180 => libc::SYS_pread64,
         181 => libc::SYS_pwrite64,
         187 | 239 => libc::SYS_sendfile,
         225 => libc::SYS_readahead,
         250 | 272 => libc::SYS_fadvise64,
         313 => libc::SYS_splice,
+        333 => libc::SYS_preadv,
         334 => libc::SYS_pwritev,
         377 => libc::SYS_copy_file_range,
+        378 => libc::SYS_preadv2,
         379 => libc::SYS_pwritev2,
         _ => -1,
     }

@@ -19,6 +19,7 @@ use crate::kernel_size::KernelSize;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
 use crate::permissions::clear_set_id_bits;
+use crate::read_calls::PartialRead;
 use crate::state::{print_error, report_error};
 use crate::transfers::{ReadTarget, WriteTarget};
 use crate::write_calls::PartialCall;
@@ -82,6 +83,8 @@ struct Descriptor {
     has_rejected_pages: bool,
     /// By thread id.
     partial_calls: HashMap<u32, PartialCall>,
+    /// By thread id.
+    partial_reads: HashMap<u32, PartialRead>,
     /// The kernel repeats a failed read of pages at once, which would double the timeout.
     read_failure: Option<(Instant, Range<u64>, Errno)>,
 }
@@ -142,6 +145,7 @@ impl Inode {
             access_mode: flags.acc_mode(),
             has_rejected_pages: false,
             partial_calls: HashMap::new(),
+            partial_reads: HashMap::new(),
             read_failure: None,
         };
         state.descriptors.insert(handle, descriptor);
@@ -179,6 +183,21 @@ impl Inode {
             Some(call) => calls.insert(thread_id, call),
             None => calls.remove(&thread_id),
         }
+    }
+
+    /// Removes a thread's read in progress.
+    pub(crate) fn take_partial_read(&self, handle: FileHandle, thread_id: u32) -> Option<PartialRead> {
+        self.open_state.lock().descriptors.get_mut(&handle)?.partial_reads.remove(&thread_id)
+    }
+
+    pub(crate) fn store_partial_read(&self, handle: FileHandle, thread_id: u32, read: PartialRead) {
+        if let Some(descriptor) = self.open_state.lock().descriptors.get_mut(&handle) {
+            descriptor.partial_reads.insert(thread_id, read);
+        }
+    }
+
+    pub(crate) fn get_reader(&self, handle: FileHandle) -> Result<File> {
+        Ok(self.open_state.lock().descriptors.get(&handle).ok_or(Errno::EBADF)?.reader.clone())
     }
 
     pub(crate) fn get_writer(&self) -> Option<File> {
@@ -330,8 +349,7 @@ impl Inode {
 
     /// Returns a short count only at the current end of the file.
     pub(crate) async fn read_bytes(&self, handle: FileHandle, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let reader = self.open_state.lock().descriptors.get(&handle).ok_or(Errno::EBADF)?.reader.clone();
-        reader.read_at(offset, buffer).await.map_err(report_error)
+        self.get_reader(handle)?.read_at(offset, buffer).await.map_err(report_error)
     }
 
     /// Like [`Self::read_bytes`] for bytes that the kernel is going to cache.

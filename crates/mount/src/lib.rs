@@ -12,6 +12,7 @@ mod notifications;
 mod operations;
 mod page_cache;
 mod permissions;
+mod read_calls;
 mod size_updates;
 mod state;
 mod transfers;

@@ -518,7 +518,7 @@ impl AsyncFilesystem for Operations {
         // Only a read that bypasses the page cache has a `lock_owner`.
         let target = if lock_owner.is_some() { ReadTarget::CallerBuffer } else { ReadTarget::OwnPages };
         let inode = self.state.get_inode(number)?;
-        let bytes = inode.serve_read(context, (handle, open_flags), offset, length, target).await?;
+        let bytes = inode.serve_read((&self.state, context), (handle, open_flags), offset, length, target).await?;
         if target == ReadTarget::CallerBuffer && !bytes.is_empty() {
             run_query(context, self.state.raise_size_after_read(&inode, offset + bytes.len() as u64).map(Ok)).await?;
         }

@@ -36,7 +36,7 @@ pub(crate) enum WriteTarget {
 impl Inode {
     pub(crate) async fn serve_read(
         &self,
-        context: &RequestContext,
+        (state, context): (&MountState, &RequestContext),
         (handle, open_flags): (FileHandle, OpenFlags),
         offset: u64,
         length: u32,
@@ -46,7 +46,7 @@ impl Inode {
         let bytes = &mut buffer.as_mut()[..length as usize];
         let read = async {
             match target {
-                ReadTarget::CallerBuffer => return self.read_bytes(handle, offset, bytes).await,
+                ReadTarget::CallerBuffer => return self.read_call_part(state, context, handle, offset, bytes).await,
                 _ if self.is_immutable() => {}
                 // No mapping causes this read. `EINVAL` makes programs use `read` instead.
                 ReadTarget::OwnPages if self.has_backing_file() => return Err(Errno::EINVAL),

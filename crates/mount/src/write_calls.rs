@@ -14,7 +14,7 @@ use crate::caller::{WriteCall, WriteSource};
 use crate::state::MountState;
 
 /// The kernel shortens a longer call to just below this length.
-const CALL_BYTES_LIMIT: usize = 1 << 31;
+pub(crate) const CALL_BYTES_LIMIT: usize = 1 << 31;
 
 /// A thread's identified call of which further requests may follow.
 #[derive(Clone, Copy)]
@@ -50,7 +50,7 @@ impl PartialCall {
     ) -> (Option<Self>, Bytes) {
         let Some(&call) = call.filter(|call| !call.has_other_target) else { return (None, request.clone()) };
         let Some(ranges) = call.list_ranges(state).await else { return (None, request.clone()) };
-        let total_bytes = ranges.iter().fold(0_usize, |total, [_, length]| total.saturating_add(*length));
+        let total_bytes = sum_lengths(&ranges);
         let partial_call = Self { call, next_offset: offset, remaining_bytes: total_bytes, is_committed: false };
         if total_bytes > request.len()
             && let Some(bytes) = call.copy_data(state, offset, ranges, total_bytes).await
@@ -102,7 +102,7 @@ impl WriteCall {
         state.blocking_calls.run_call(copy_data).await?
     }
 
-    async fn list_ranges(&self, state: &MountState) -> Option<Vec<MemoryRange>> {
+    pub(crate) async fn list_ranges(&self, state: &MountState) -> Option<Vec<MemoryRange>> {
         let (thread_id, address, count, word_bytes) = match self.source {
             WriteSource::Buffer { address, length } => return Some(vec![[address, length]]),
             WriteSource::Vectors { address, count, word_bytes } => {
@@ -129,6 +129,10 @@ impl WriteCall {
         let result = unsafe { libc::prlimit64(self.thread_id, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) };
         (result == 0).then_some(limit.rlim_cur)
     }
+}
+
+pub(crate) fn sum_lengths(ranges: &[MemoryRange]) -> usize {
+    ranges.iter().fold(0, |total, [_, length]| total.saturating_add(*length))
 }
 
 /// Returns whether `target` could be filled from `ranges`. This blocks while their pages are read.

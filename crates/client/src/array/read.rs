@@ -119,10 +119,25 @@ impl Array {
         let (pieces, _) = self.cut_selections(selections, Some(buffer.len()))?;
         let sink = Some(&mut BufferSink { buffer, fill: &[0] });
         let (summary, reused_end) =
-            self.read_object_pieces((read_ahead, size), selections, &pieces, position, sink).await?;
+            self.read_object_pieces((read_ahead, size, false), selections, &pieces, position, sink).await?;
         let ends = summary.written.iter().map(|written| written.start[0] + written.count[0]).chain(reused_end);
         let data_end = Versioned { epoch: summary.epoch, value: ends.max().unwrap_or(0) };
         Ok(CachedRead { data_end, is_lookup_reused: reused_end.is_some() })
+    }
+
+    /// Like [`Self::read_cached_into`] at a recent `epoch`. It continues a sequence of reads of the latest state, and
+    /// uses their prefetched bytes with a lookup of its own.
+    pub async fn read_recent_into(
+        &self,
+        (read_ahead, size): (&ReadAhead, u64),
+        selections: &[Selection],
+        epoch: Epoch,
+        buffer: &mut [u8],
+    ) -> Result<()> {
+        let (pieces, _) = self.cut_selections(selections, Some(buffer.len()))?;
+        let (position, mut sink) = (ReadPosition::Epoch(epoch), BufferSink { buffer, fill: &[0] });
+        self.read_object_pieces((read_ahead, size, true), selections, &pieces, &position, Some(&mut sink)).await?;
+        Ok(())
     }
 
     /// Returns one more than the highest written index of the first dimension, or 0. For a byte array that is its size.
@@ -183,7 +198,7 @@ impl Array {
     ) -> Result<ReadSummary> {
         let mut array = self.clone();
         loop {
-            let read_ahead = (&array.shared.read_ahead, u64::MAX);
+            let read_ahead = (&array.shared.read_ahead, u64::MAX, false);
             let result = array.read_object_pieces(read_ahead, selections, pieces, position, sink.as_deref_mut()).await;
             let result = result.map(|(summary, _)| summary);
             let outcome = result.as_ref().map(|summary| (summary.epoch, summary.written_bytes > 0));
@@ -195,7 +210,7 @@ impl Array {
     /// If the read has used the lookups of windows, it also returns the end of their written data in the first dimension.
     async fn read_object_pieces(
         &self,
-        (read_ahead, size): (&ReadAhead, u64),
+        (read_ahead, size, continues_latest_reads): (&ReadAhead, u64, bool),
         selections: &[Selection],
         pieces: &[ChunkPiece],
         position: &ReadPosition,
@@ -203,6 +218,9 @@ impl Array {
     ) -> Result<(ReadSummary, Option<u64>)> {
         let mut view = self.open_view(position).await?;
         let windows = match selections {
+            [selection] if continues_latest_reads => {
+                read_ahead.record_read(self, selection, None, size).disable_lookups()
+            }
             [selection] if sink.is_some() => read_ahead.record_read(self, selection, view.get_fixed_epoch(), size),
             _ => Windows::default(),
         };

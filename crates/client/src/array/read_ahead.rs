@@ -180,6 +180,11 @@ fn are_offsets_covered(windows: &[SequenceWindow], offsets: &Range<u64>) -> bool
 }
 
 impl Windows {
+    /// Makes the read use only the windows' bytes.
+    pub(super) fn disable_lookups(self) -> Self {
+        Self { lookup_lifetime: Duration::ZERO, ..self }
+    }
+
     /// Returns lookups at one epoch that contain the read, or `None` if it needs a lookup of its own.
     pub(super) async fn find_lookups(&self, array: &Array) -> Option<SmallVec<[Arc<Lookup>; 2]>> {
         if self.lookup_lifetime.is_zero() {
