@@ -5,13 +5,15 @@ from __future__ import annotations
 import contextlib
 import functools
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
 from fsspec.utils import tokenize
 
 from epochstore._open_files import CachedFile
+from epochstore.errors import InvalidArgumentError
 
 _VERSION_SEPARATOR = "@"
 
@@ -54,6 +56,29 @@ def _wrap_predicate(name: str, kinds: tuple[str, ...]) -> None:
             return False
 
     setattr(CachingFileSystem, name, check_kind)
+
+
+def _wrap_exclusive_open(owner: type[WholeFileCacheFileSystem]) -> None:
+    """Make mode "x" bypass the cache. fsspec creates only the local copy exclusively, and its upload overwrites."""
+    original = owner._open
+
+    def open_file(cache: WholeFileCacheFileSystem, path: str, mode: str = "rb", **options: Any) -> Any:
+        if "x" not in mode or find_tree(cache)[0] is None:
+            return original(cache, path, mode, **options)
+        if cache._intrans:
+            raise InvalidArgumentError(f"a transaction of an fsspec cache cannot create {path!r} with mode={mode!r}")
+        file = cache.fs.open(cache._strip_protocol(path), mode)
+        # A local copy is that of a removed file.
+        Path(cache.storage[-1], cache._mapper(cache._strip_protocol(path))).unlink(missing_ok=True)
+        return file
+
+    owner._open = open_file
+
+
+def _open_many(cache: WholeFileCacheFileSystem, open_files: Any, **options: Any) -> Any:
+    if "x" not in open_files.mode or find_tree(cache)[0] is None:
+        return _open_many_original(cache, open_files, **options)
+    raise InvalidArgumentError(f"open_files through a cache does not support mode={open_files.mode!r}; use fsspec.open")
 
 
 class _Proxy:
@@ -101,5 +126,8 @@ def _remove_versions(cache: CachingFileSystem, path: str) -> None:
 
 _open_original, CachingFileSystem._open = CachingFileSystem._open, _open_version
 _remove_original, CachingFileSystem.pop_from_cache = CachingFileSystem.pop_from_cache, _remove_versions
+_open_many_original, WholeFileCacheFileSystem.open_many = WholeFileCacheFileSystem.open_many, _open_many
+_wrap_exclusive_open(WholeFileCacheFileSystem)
+_wrap_exclusive_open(SimpleCacheFileSystem)
 _wrap_predicate("exists", ("file", "directory", "link"))
 _wrap_predicate("isfile", ("file",))

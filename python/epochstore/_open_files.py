@@ -36,6 +36,7 @@ _APPEND_BUFFER_BYTES = 1 << 20
 _LINE_READ_BYTES = 4 << 10
 _LINE_BUFFER_BYTES = 64 << 10
 _LINE_BUFFER_LIFETIME_SECONDS = 0.1
+_LINE_GROWTH_FACTOR = 4
 # A larger read first asks for the size, so that it allocates no more than the file has.
 _UNCHECKED_READ_BYTES_MAX = 64 << 20
 STAGED_NAME_PATTERN = re.compile(rb"\.staged-[0-9a-f]{32}")
@@ -176,22 +177,21 @@ class File(io.RawIOBase):
     @_serialize_calls
     def _read_buffered_line(self, size: int | None = None, read_bytes: int = _LINE_BUFFER_BYTES) -> bytes:
         self._begin_read()
-        remaining_count, parts = sys.maxsize if size is None or size < 0 else size, []
-        position = self._position
-        while remaining_count:
-            start = position - self._line_buffer_offset
-            if not 0 <= start < len(self._line_buffer) or time.monotonic() > self._line_buffer_deadline:
-                self._line_buffer, read_bytes = self._read_range(position, read_bytes), _LINE_BUFFER_BYTES
-                self._line_buffer_offset, start = position, 0
-                self._line_buffer_deadline = time.monotonic() + _LINE_BUFFER_LIFETIME_SECONDS
+        length_max, position = sys.maxsize if size is None or size < 0 else size, self._position
+        start, is_at_end = position - self._line_buffer_offset, False
+        if start < 0 or time.monotonic() > self._line_buffer_deadline:
+            self._line_buffer = b""
+        while True:
             end = self._line_buffer.find(b"\n", start) + 1 or len(self._line_buffer)
-            parts.append(part := self._line_buffer[start : min(end, start + remaining_count)])
-            position += len(part)
-            remaining_count -= len(part)
-            if not part or part.endswith(b"\n"):
-                break
-        self._position = position
-        return b"".join(parts)
+            line = self._line_buffer[start : min(end, start + length_max)]
+            if line.endswith(b"\n") or len(line) == length_max or is_at_end:
+                self._position = position + len(line)
+                return line
+            # An incomplete line is read again from its start, so that all its bytes have one epoch.
+            read_bytes = max(read_bytes, min(length_max, _LINE_GROWTH_FACTOR * len(line)))
+            self._line_buffer, self._line_buffer_offset, start = self._read_range(position, read_bytes), position, 0
+            self._line_buffer_deadline = time.monotonic() + _LINE_BUFFER_LIFETIME_SECONDS
+            is_at_end = len(self._line_buffer) < read_bytes
 
     @_serialize_calls
     def write(self, data: Any) -> int:

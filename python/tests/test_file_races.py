@@ -6,6 +6,7 @@ import threading
 from pathlib import Path
 from typing import Any
 
+import fsspec
 import pytest
 from fsspec.callbacks import Callback
 
@@ -140,3 +141,39 @@ def test_running_loop_sees_confirmed_writes(run: epochstore.Run, monkeypatch: py
         with tree.open("file", "r+b") as writer:
             writer.write(b"b\nb\n")
         assert next(lines) == b"b\n"
+
+
+@pytest.mark.parametrize("is_loop", [False, True])
+def test_long_line_has_one_version(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch, is_loop: bool) -> None:
+    def read_and_overwrite(offset: int, byte_count: int) -> bytes:
+        data: bytes = read_range(offset, byte_count)
+        with tree.open("state", "r+b") as writer:
+            writer.write(lines[1])
+        return data
+
+    tree, lines = FileSystem(run), [letter * 100_000 + b"\n" for letter in (b"a", b"b")]
+    tree.pipe("state", lines[0])
+    with tree.open("state", "rb") as reader:
+        read_range = reader._read_range
+        monkeypatch.setattr(reader, "_read_range", read_and_overwrite)
+        assert len(set(next(iter(reader)) if is_loop else reader.readline())) == 2
+        assert reader.tell() == len(lines[0])
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_exclusive_creation_through_a_cache_replaces_nothing(run: epochstore.Run, protocol: str) -> None:
+    tree = FileSystem(run)
+    cache = fsspec.filesystem(protocol, fs=tree, skip_instance_cache=True)
+    tree.pipe("result", b"old")
+    with pytest.raises(FileExistsError), cache.open("result", "xb") as file:
+        file.write(b"new")
+    with pytest.raises(epochstore.InvalidArgumentError), cache.transaction, cache.open("result", "xb") as file:
+        file.write(b"new")
+    files = fsspec.open_files([f"{protocol}::epochstore://{run.name}/result"], "xb", epochstore={"pool": run.pool.path})
+    with pytest.raises(epochstore.InvalidArgumentError), files as (file,):
+        file.write(b"new")
+    assert cache.cat("result") == b"old"
+    tree.rm("result")
+    with cache.open("result", "xb") as file:
+        file.write(b"new")
+    assert cache.cat("result") == b"new"
