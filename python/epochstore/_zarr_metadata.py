@@ -13,17 +13,18 @@ import copy
 import functools
 import itertools
 import json
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextvars import ContextVar
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import zarr.api.asynchronous
 import zarr.core.array
+import zarr.core.group
 from zarr import AsyncArray, AsyncGroup, Group
 from zarr.core.attributes import Attributes
 from zarr.core.buffer import default_buffer_prototype
-from zarr.core.common import ShapeLike, parse_shapelike
+from zarr.core.common import ShapeLike, concurrent_map, parse_shapelike
 from zarr.core.indexing import BasicIndexer
 from zarr.errors import ContainsArrayError
 from zarr.storage._common import ensure_no_existing_node, make_store_path
@@ -430,6 +431,30 @@ async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_p
         await node.update_attributes(node.metadata.attributes)
 
 
+async def _create_nodes(original: Method, *, store: Any, nodes: dict[str, Any]) -> AsyncIterator[tuple[str, Node]]:
+    """Zarr's version, which `create_hierarchy` calls, bypasses the method `_save_metadata`."""
+
+    async def create_node(path: str) -> tuple[str, Node]:
+        node = zarr.core.group._build_node(store=store, path=path, metadata=nodes[path])
+        if isinstance(node, AsyncGroup):
+            await node._save_metadata(ensure_parents=True)
+        else:
+            await node._save_metadata(node.metadata, ensure_parents=True)
+        return path, node
+
+    def get_depth(path: str) -> int:
+        return path.count("/") + bool(path)
+
+    if not is_conditional(store):
+        async for item in original(store=store, nodes=nodes):
+            yield item
+        return
+    for _, paths in itertools.groupby(sorted(nodes, key=get_depth), get_depth):
+        arguments = [(path,) for path in paths]
+        for item in await concurrent_map(arguments, create_node, zarr.config.get("async.concurrency")):
+            yield item
+
+
 async def _open_or_create_array(original: Method, *arguments: Any, **options: Any) -> Any:
     with contextlib.suppress(_ConcurrentCreationError):
         return await original(*arguments, **options)
@@ -495,6 +520,7 @@ _wrap_node_method(AsyncArray, "setitem", _set_item)
 _wrap_node_method(Group, "update_attributes_async", _replace_group_attributes)
 _wrap_node_method(zarr.core.array, "_shards_initialized", _list_stored_shards)
 wrap_method(zarr.api.asynchronous, "open_array", _open_or_create_array)
+wrap_method(zarr.core.group, "create_nodes", _create_nodes)
 wrap_method(AsyncGroup, "require_array", _open_or_create_array)
 _wrap_node_method(AsyncArray, "resize", _resize_array)
 _wrap_node_method(AsyncArray, "append", _append_values)

@@ -238,6 +238,22 @@ def test_concurrent_creation_is_refused_or_opens_the_array(store: ZarrStore) -> 
         assert zarr.open_array(store, path="a", mode="a", shape=2, dtype="i4")[:].tolist() == [1, 1]
 
 
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_hierarchy_finishes_a_deletion_and_detects_a_creation(store: ZarrStore, layout: dict[str, Any]) -> None:
+    nodes = {"a": create_array(store, 12, layout).metadata}
+    with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+        asyncio.run(store.delete_dir("a"))
+    assert dict(zarr.create_hierarchy(store=store, nodes=nodes | {"b/c": nodes["a"]})).keys() == {"a", "b", "b/c"}
+    assert read_after_growth(store) == [0] * 12
+    asyncio.run(store.delete_dir("a"))
+    with (
+        intercept_call(ZarrStore, "_commit_blobs", 0, lambda: create_array(store, 2, layout)),
+        pytest.raises(zarr.errors.ContainsArrayError),
+    ):
+        dict(zarr.create_hierarchy(store=store, nodes=nodes))
+    assert read_after_growth(store) == [1, 1]
+
+
 @pytest.mark.parametrize("is_url", [False, True])
 def test_shard_read_sees_one_version(run: epochstore.Run, is_url: bool) -> None:
     store = f"epochstore://{run.name}/a" if is_url else ZarrStore(run)
