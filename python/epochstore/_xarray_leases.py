@@ -21,6 +21,8 @@ _UNPICKLING_TIMEOUT_SECONDS = 5.0
 
 # A dataset and its close function can be pickled separately, and must then still share one lease.
 _leases_of_copies: weakref.WeakValueDictionary[uuid.UUID, Checkpoint] = weakref.WeakValueDictionary()
+# By `id`, the unpickled copies. The last open one of a dataset releases their lease.
+_copies: weakref.WeakValueDictionary[int, DatasetLeases] = weakref.WeakValueDictionary()
 
 
 def open_steps(run: Run, steps: list[int], *, may_skip_deleted: bool) -> list[Checkpoint]:
@@ -70,8 +72,17 @@ class DatasetLeases:
             for lease in {checkpoint._shared_lease for checkpoint in self._checkpoints}:
                 if lease is not None:
                     if _leases_of_copies.get(self._id) is lease:
+                        if self._has_open_copy():
+                            continue
                         _leases_of_copies.pop(self._id, None)
                     lease.close()
+            # A lease that remains ends when the open copies are collected.
+            for checkpoint in self._checkpoints:
+                checkpoint._shared_lease = None
+
+    def _has_open_copy(self) -> bool:
+        copies = (reference() for reference in _copies.valuerefs())
+        return any(copy is not None and copy._id == self._id and copy._open_paths for copy in copies)
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
@@ -79,6 +90,7 @@ class DatasetLeases:
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
         if self._open_paths:
+            _copies[id(self)] = self
             thread = threading.Thread(target=self._protect_copy, daemon=True)
             thread.start()
             thread.join(_UNPICKLING_TIMEOUT_SECONDS)

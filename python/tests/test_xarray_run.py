@@ -208,3 +208,16 @@ def test_one_range_lease_protects_all_steps(
     dataset.close()
     write_field(run, 5)
     assert [info.step for info in run.list_checkpoints()] == [5]
+
+
+def test_last_open_copy_releases_the_lease(run: epochstore.Run) -> None:
+    for step in range(2):
+        write_field(run, step)
+    with xarray.open_dataset(run) as dataset:
+        first_copy, second_copy = (pickle.loads(pickle.dumps(dataset)) for _ in range(2))
+    first_copy.close()
+    run.set_retention(1)
+    assert [info.step for info in run.list_checkpoints()] == [0, 1]
+    second_copy.close()
+    write_field(run, 2)
+    assert [info.step for info in run.list_checkpoints()] == [2]
