@@ -69,13 +69,27 @@ def _report_remaining_keys(path: str) -> Iterator[None]:
 
 async def require_finished_deletions(transaction: Transaction, path: str) -> None:
     """Finish the deletions of `path` and its ancestors, and make `transaction` fail during another one."""
+    await finish_enclosing_deletions(transaction.store, path)
+    transaction.conditions.update(dict.fromkeys(_map_marker_keys(transaction.store, path)))
+
+
+def _map_marker_keys(store: ConditionalStore, path: str) -> dict[str, tuple[ConditionalStore, str]]:
+    """Return `path` and its ancestors, each as a store and a path in it, by the marker's key in `store`."""
     names = path.split("/") if path else []
     paths = ["/".join(names[:count]) for count in range(len(names) + 1)]
-    keys = [*map(format_deletion_marker_key, paths)]
-    for directory, epoch in zip(paths, await asyncio.to_thread(transaction.store._read_epochs, keys), strict=True):
+    directories = {outer_path: (outer_store, "") for outer_path, outer_store in store._list_outer_directories()}
+    directories |= {inner_path: (store, inner_path) for inner_path in paths}
+    return {format_deletion_marker_key(directory): location for directory, location in directories.items()}
+
+
+async def finish_enclosing_deletions(store: ConditionalStore, path: str) -> bool:
+    """Finish the deletions of `path` and its ancestors, and return whether there was one."""
+    locations = _map_marker_keys(store, path)
+    epochs = await asyncio.to_thread(store._read_epochs, [*locations])
+    for location, epoch in zip(locations.values(), epochs, strict=True):
         if epoch is not None:
-            await _remove_garbage(transaction.store, directory)
-    transaction.conditions.update(dict.fromkeys(keys))
+            await _remove_garbage(*location)
+    return any(epoch is not None for epoch in epochs)
 
 
 async def _remove_garbage(store: ConditionalStore, path: str) -> None:
@@ -96,10 +110,22 @@ async def _remove_older_keys(store: ConditionalStore, path: str, epoch_max: int,
         for batch in _split_keys(keys):
             epochs = zip(batch, store._read_epochs(batch), strict=True)
             garbage: Conditions = {key: epoch for key, epoch in epochs if epoch is not None and epoch <= epoch_max}
-            if garbage:
+            if garbage := _exclude_moved_keys(store, path, epoch_max, garbage):
                 store._commit_blobs(conditions | garbage, _build_removals([*garbage]))
 
     await asyncio.to_thread(remove_keys, await _list_keys(store, path))
+
+
+def _exclude_moved_keys(store: ConditionalStore, path: str, epoch_max: int, keys: Conditions) -> Conditions:
+    """Omit the keys in directories that were moved below `path` after `epoch_max`. A move keeps the keys' epochs."""
+
+    def list_directories(key: str) -> list[str]:
+        return [key[:index] for index in range(len(path) + 1, len(key)) if key[index] == "/"]
+
+    directories = [*{directory for key in keys for directory in list_directories(key)}]
+    epochs = zip(directories, store._read_directory_epochs(directories) if directories else [], strict=True)
+    moved_directories = {directory for directory, epoch in epochs if epoch is not None and epoch > epoch_max}
+    return {key: epoch for key, epoch in keys.items() if moved_directories.isdisjoint(list_directories(key))}
 
 
 async def _list_keys(store: ConditionalStore, path: str) -> list[str]:

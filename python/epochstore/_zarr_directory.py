@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import copy
 import errno
 import os
 import posixpath
@@ -88,6 +89,18 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
         with self._report_deleted_container():
             return self._file_system._get_native().read_versions([*map(self._locate_key, keys)])
 
+    def _read_directory_epochs(self, paths: Sequence[str]) -> Sequence[int | None]:
+        with self._report_deleted_container():
+            return self._file_system._get_native().read_entry_epochs([*map(self._locate_key, paths)])
+
+    def _list_outer_directories(self) -> Sequence[tuple[str, ZarrStore]]:
+        names, directories = [name for name in self._root.split(b"/") if name], []
+        for name_count in range(len(names)):
+            store = copy.copy(self)
+            store._root = b"/" + b"/".join(names[:name_count])
+            directories.append(("../" * (len(names) - name_count), store))
+        return directories
+
     def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
         if not key:
             return None
@@ -107,7 +120,7 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
     def _locate_key(self, key: str) -> tuple[bytes, int | None]:
         """Return the path of a file and `None`, or that of a directory and the index of its marker."""
         if key.startswith(INTERNAL_PREFIX):
-            return self._format_path(encode_key(key[2:])), INTERNAL_KINDS.index(key[1])
+            return posixpath.normpath(self._format_path(encode_key(key[2:]))), INTERNAL_KINDS.index(key[1])
         return self._format_path(encode_key(key)), None
 
     def _format_path(self, key: bytes) -> bytes:

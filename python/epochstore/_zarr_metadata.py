@@ -30,7 +30,7 @@ from zarr.errors import ContainsArrayError
 from zarr.storage._common import ensure_no_existing_node, make_store_path
 
 from epochstore._zarr_calls import set_context
-from epochstore._zarr_deletion import finish_deletions, require_finished_deletions
+from epochstore._zarr_deletion import finish_deletions, finish_enclosing_deletions, require_finished_deletions
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_shapes import (
     ShapeMarker,
@@ -126,6 +126,8 @@ async def _update_node(node: Node, apply_change: Callable[[Transaction], Awaitab
 async def _reload_metadata(transaction: Transaction, node: Node, checks_shape: bool = False) -> Any:
     """Return a copy of `node` that has the stored metadata, and make `transaction` require that version."""
     stored: Node
+    # The node's document may have exceeded the first commit of an ancestor's deletion.
+    await finish_enclosing_deletions(transaction.store, node.path)
     condition_count = len(transaction.conditions)
     if isinstance(node, AsyncGroup):
         stored = await AsyncGroup.open(node.store_path, node.metadata.zarr_format)
@@ -457,7 +459,10 @@ async def _create_nodes(original: Method, *, store: Any, nodes: dict[str, Any]) 
 
 async def _open_or_create_array(original: Method, *arguments: Any, **options: Any) -> Any:
     with contextlib.suppress(_ConcurrentCreationError):
-        return await original(*arguments, **options)
+        array = await original(*arguments, **options)
+        is_writable = is_conditional(array.store) and not array.store.read_only
+        if not (is_writable and await finish_enclosing_deletions(get_conditional_store(array.store), array.path)):
+            return array
     return await original(*arguments, **options)
 
 

@@ -69,6 +69,14 @@ class ConditionalStore(Store):
     def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
         """Apply `updates` atomically if `conditions` hold, and return the epoch."""
 
+    def _read_directory_epochs(self, paths: Sequence[str]) -> Sequence[int | None]:
+        """Return the epoch at which each directory was created or moved to its path, if the store has directories."""
+        return [None] * len(paths)
+
+    def _list_outer_directories(self) -> Sequence[tuple[str, ConditionalStore]]:
+        """Return each directory above the store's root, outermost first, as a relative path and as a store."""
+        return []
+
     def _remove_empty_directories(self, path: str) -> None:
         """Finish the deletion of `path`, if the store has directories."""
 

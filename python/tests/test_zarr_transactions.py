@@ -254,6 +254,21 @@ def test_hierarchy_finishes_a_deletion_and_detects_a_creation(store: ZarrStore, 
     assert read_after_growth(store) == [1, 1]
 
 
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_unfinished_deletion_removes_no_later_write(store: ZarrStore, is_reopened: bool) -> None:
+    options: dict[str, Any] = {"mode": "a", "shape": 2, "dtype": "i4"}
+    *_, array = (zarr.open_array(store, path=f"group/{index}", **options) for index in range(4))
+    with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+        asyncio.run(store.delete_dir("group"))
+    if is_reopened:
+        zarr.open_array(store, path=array.path, **options)[:] = 5
+        zarr.open_array(store, path="group/4", **options)
+        assert zarr.open_array(store, path=array.path, mode="r")[:].tolist() == [5, 5]
+    else:
+        with pytest.raises(FileNotFoundError):
+            array[:] = 5
+
+
 @pytest.mark.parametrize("is_url", [False, True])
 def test_shard_read_sees_one_version(run: epochstore.Run, is_url: bool) -> None:
     store = f"epochstore://{run.name}/a" if is_url else ZarrStore(run)

@@ -108,3 +108,30 @@ def test_only_an_overwrite_replaces_regular_file_of_member(run: epochstore.Run) 
             open_group(run, "data.zarr/a", mode)
     assert FileSystem(run).cat_file("data.zarr/a") == b"1"
     assert group.create_array("a", data=np.ones(2), overwrite=True)[:].tolist() == [1, 1]
+
+
+def interrupt_deletion(run: epochstore.Run) -> None:
+    """Leave the chunks of the array `data.zarr/a/b` under the deletion marker of `data.zarr`."""
+
+    async def raise_outage(*arguments: object) -> None:
+        raise epochstore.UnavailableError("injected")
+
+    open_group(run).create_array("a/b", data=np.ones(12, "u1"), chunks=(1,), fill_value=0)
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError):
+        patch.setattr("epochstore._zarr_transactions._METADATA_BYTES_MAX", 2000)
+        patch.setattr("epochstore._zarr_deletion._remove_garbage", raise_outage)
+        open_group(run, mode="w")
+
+
+def test_creation_finishes_a_deletion_above_its_url(run: epochstore.Run) -> None:
+    interrupt_deletion(run)
+    array = open_group(run, "data.zarr/a").create_array("b", shape=12, dtype="u1", chunks=(1,), fill_value=0)
+    assert not array[:].any()
+
+
+def test_deletion_keeps_a_directory_that_was_moved_in_later(run: epochstore.Run) -> None:
+    open_group(run, "staging").create_array("result", data=np.arange(4))
+    interrupt_deletion(run)
+    FileSystem(run).mv("staging/result", "data.zarr/result", recursive=True)
+    assert open_group(run)["result"][:].tolist() == [0, 1, 2, 3]
+    assert not FileSystem(run).exists("data.zarr/a")

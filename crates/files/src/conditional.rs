@@ -77,6 +77,14 @@ impl FileSystem {
         self.retry_conflicts(|| self.look_up_items(&items)).await?.iter().map(Lookup::get_version).collect()
     }
 
+    /// Returns the epoch at which each item that exists got its name. Here a [`TreeItem::File`] may name a directory.
+    pub async fn read_entry_epochs(&self, items: &[TreeItem]) -> Result<Vec<Option<Epoch>>> {
+        let items = Vec::from_iter(items);
+        let lookups = self.retry_conflicts(|| self.look_up_items(&items)).await?;
+        let entries = lookups.iter().map(|lookup| lookup.values[1].as_ref().filter(|_| lookup.has_directory));
+        Ok(entries.map(|entry| entry.map(|stored| stored.epoch)).collect())
+    }
+
     /// Returns the length of one version of an item, and the bytes that `select_range` selects for that length.
     pub async fn read_item(
         &self,

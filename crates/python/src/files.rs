@@ -107,6 +107,12 @@ impl NativeFileSystem {
         Ok(versions.into_iter().map(|version| version.map(|epoch| epoch.0)).collect())
     }
 
+    fn read_entry_epochs(&self, py: Python<'_>, items: Vec<ItemTuple>) -> PyResult<Vec<Option<u64>>> {
+        let items = Vec::from_iter(items.into_iter().map(import_item));
+        let epochs = run_file_call(py, self.0.read_entry_epochs(&items))?;
+        Ok(epochs.into_iter().map(|epoch| epoch.map(|epoch| epoch.0)).collect())
+    }
+
     fn read_item(
         &self,
         py: Python<'_>,
