@@ -725,3 +725,17 @@ def test_calls_during_an_outage_end_at_a_signal_or_the_timeout(tmp_path: Path) -
         local_pool.run_command("wait", "--all-up")
         failing_file.write(b"data")
         assert (directory / "file").read_bytes() == b"data"
+
+
+@pytest.mark.parametrize("buffer_count", [1, 600])
+def test_long_read_returns_current_bytes_holes_and_size(first: Path, second: Path, buffer_count: int) -> None:
+    (first / "data").touch()
+    with (first / "data").open("r+b", 0) as writer, (second / "data").open("rb", 0) as reader:
+        for written_bytes, size in [(7_000_000,) * 2, (1_500_000, 5_000_001), (3_000_000,) * 2, (10, 10), (0, 0)]:
+            data = random.Random(size).randbytes(written_bytes)
+            writer.truncate(0)
+            os.pwrite(writer.fileno(), data, 0)
+            writer.truncate(size)
+            buffers = [bytearray(6_000_000 // buffer_count) for _ in range(buffer_count)]
+            byte_count = os.preadv(reader.fileno(), buffers, 3)
+            assert b"".join(buffers)[:byte_count] == data.ljust(size, b"\0")[3:6_000_003]

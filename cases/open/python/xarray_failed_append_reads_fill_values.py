@@ -25,7 +25,9 @@ def check_behaviour(pool):
         with contextlib.suppress(RuntimeError):
             xarray.Dataset({"count": ("time", attempt_values)}).to_zarr(store, append_dim="time", consolidated=False)
             break
-    assert_equal(xarray.open_zarr(store, consolidated=False)["count"].values.tolist(), [7, 8], "records after the retry")
+    assert_equal(
+        xarray.open_zarr(store, consolidated=False)["count"].values.tolist(), [7, 8], "records after the retry"
+    )
     return "only written records are visible"
 
 
