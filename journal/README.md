@@ -217,12 +217,15 @@ Models found these, as testers or by reading.
 - [fortran-get-overwrites-halo](bug-fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
 - [fortran-name-with-nul](bug-fortran-name-with-nul.md): A NUL truncated a Fortran name.
 - [fortran-valid-arrays-refused](bug-fortran-valid-arrays-refused.md): The Fortran module refused valid arrays.
+- [fsspec-cached-exclusive-creation](bug-fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
 - [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
 - [fsspec-lost-writes](bug-fsspec-lost-writes.md): fsspec files lost queued writes.
 - [fsspec-partial-files](bug-fsspec-partial-files.md): fsspec showed files before they were complete.
 - [fsspec-path-lists](bug-fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.
 - [fsspec-stale-line-loop](bug-fsspec-stale-line-loop.md): A loop over a binary file returned overwritten lines.
 - [fsspec-stale-readline](bug-fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
+- [fsspec-text-buffer](bug-fsspec-text-buffer.md): An fsspec file in text mode returns stale bytes (open).
+- [fsspec-torn-line](bug-fsspec-torn-line.md): A long line of an fsspec file mixed two writes.
 - [full-quota-stops-aggregation](bug-full-quota-stops-aggregation.md): A full quota stopped aggregation.
 - [get-abandons-lease](bug-get-abandons-lease.md): A long get gave up its lease.
 - [half-applied-commit](bug-half-applied-commit.md): A latest read saw half of a cross-group commit.
@@ -257,6 +260,7 @@ Models found these, as testers or by reading.
 - [mount-repeated-append](bug-mount-repeated-append.md): The mount dropped an append that repeated a short one.
 - [mount-replaced-descriptor](bug-mount-replaced-descriptor.md): An append was stored twice after `dup2`.
 - [mount-size-after-rename](bug-mount-size-after-rename.md): The mount could not lower the kernel's size of a renamed file.
+- [mount-torn-read](bug-mount-torn-read.md): A long read on a mount mixed two writes.
 - [mount-truncation-set-id-bits](bug-mount-truncation-set-id-bits.md): A truncation kept set-ID bits that another host had set.
 - [mount-untraceable-callers](bug-mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
 - [moved-data-directory](bug-moved-data-directory.md): A server writes to a data directory that was moved away.
@@ -341,25 +345,32 @@ Models found these, as testers or by reading.
 - [two-wrong-clocks](bug-two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unallocated-reserve](bug-unallocated-reserve.md): A full file system stopped a pool or a start.
 - [unavailable-beginning](bug-unavailable-beginning.md): A beginning that reported no change had fenced the running job.
+- [undetectable-conflicts](bug-undetectable-conflicts.md): Five wrong results that come from missing information (open).
 - [unfenced-aborted-attempt](bug-unfenced-aborted-attempt.md): An aborted attempt wrote into its successor.
 - [unfinished-writers](bug-unfinished-writers.md): A missing rank counted as finished.
 - [unlisted-credentials](bug-unlisted-credentials.md): Working credentials were not listed.
 - [unmonitored-disk](bug-unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
 - [unsafe-membership-changes](bug-unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
+- [unstarted-worker](bug-unstarted-worker.md): A worker that dies before its first call is not detected (open).
 - [upgraded-full-disk](bug-upgraded-full-disk.md): A pool that was upgraded on full file systems does not start a second time (open).
 - [values-fill-shared-index](bug-values-fill-shared-index.md): A container with a quota exhausted the index memory.
 - [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
 - [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.
 - [wrong-server](bug-wrong-server.md): Another process answered in a server's place.
+- [xarray-character-variable](bug-xarray-character-variable.md): A run with an `S1` variable may not open in xarray (open).
 - [xarray-copies-share-lease](bug-xarray-copies-share-lease.md): Unpickled xarray datasets can lose their lease.
+- [xarray-failed-append](bug-xarray-failed-append.md): A failed xarray append left records of fill values.
 - [xarray-leases](bug-xarray-leases.md): Retention deleted the checkpoints of open datasets.
 - [xarray-masked-as-nan](bug-xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
 - [xarray-vectorized-point](bug-xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
 - [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
 - [zarr-deletion-without-space](bug-zarr-deletion-without-space.md): Zarr could not free space in a full pool.
+- [zarr-hierarchy-creation](bug-zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
 - [zarr-multi-key-updates](bug-zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.
+- [zarr-on-mount](bug-zarr-on-mount.md): Zarr on a mount loses concurrent writes to one chunk (open).
 - [zarr-prefix-listing](bug-zarr-prefix-listing.md): A Zarr array's size included other arrays.
 - [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
+- [zarr-unfinished-deletion](bug-zarr-unfinished-deletion.md): An unfinished Zarr deletion affected later arrays.
 - [zarr-url-conflicts](bug-zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
 - [zarr-url-overwrite](bug-zarr-url-overwrite.md): Zarr could not overwrite some files at a URL.

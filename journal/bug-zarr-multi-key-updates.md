@@ -35,8 +35,8 @@ Those writes repeat after a conflict, also in Dask tasks, because the caller's r
 **Cost,** not measured. An assignment makes two more reads (three in format 2), and each chunk's commit also involves the group of
 the generation key. An append that conflicts encodes and sends its data again. A deletion lists its keys twice.
 
-**Limits.** xarray's append stores its values after the commit of the shapes. A directory whose documents exceed one commit, about
-3,500 of them, vanishes from its root downwards. `zarr.create_hierarchy` and direct calls of `set` stay unconditional.
+**Limits.** xarray's append stores [Dask values](bug-xarray-failed-append.md) after the commit of the shapes. A directory whose documents exceed one commit, about
+3,500 of them, vanishes from its root downwards. Direct calls of `set` stay unconditional.
 
 **Tests.** `test_zarr_transactions.py` injects a failure or a competing operation before the commits. Cases:
 `zarr_refused_resize_deletes_chunks`, `zarr_killed_append_is_partial`, `zarr_paused_append_overwrites_later`,

@@ -21,4 +21,5 @@ fsspec transaction. Reads are not. A program that edits a chunk's file in place 
 **Tests.** `test_zarr_urls.py`, five of whose tests failed before. `test_zarr.py` and `test_zarr_transactions.py` run on both stores.
 
 A model, as a tester, then found that the inherited `clear` stopped after one subdirectory. It is now a deletion of the root
-(`zarr_url_clear_leaves_keys`). A quota still refuses a shrink's document (`zarr_url_frees_nothing_above_quota`, open).
+(`zarr_url_clear_leaves_keys`). A quota still refuses a shrink's document (`zarr_url_frees_nothing_above_quota`, open). A file's bytes are an array write,
+so admitting it needs an exemption in the servers' quota check. Deleting the chunks first would lose data if the shrink then failed.

@@ -13,7 +13,7 @@ from epochstore._conversion import convert_values, has_masked_elements
 from epochstore.errors import InvalidArgumentError
 
 STRING_TYPE_NAME = "string"
-"""UTF-8 text of any length, which is read as an `object` array of `str`."""
+"""UTF-8 text of up to 32 MiB, which is read as an `object` array of `str`."""
 
 EncodedValue: TypeAlias = str | list[str] | tuple[str, Sequence[int], bytes]
 
@@ -109,7 +109,7 @@ class VariableProperties:
 
     name: str
     dtype: np.dtype[Any]
-    """The type of the elements, in native byte order. It is `object` for strings of any length."""
+    """The type of the elements, in native byte order. It is `object` for strings of variable length."""
     shape: tuple[int, ...]
     dims: tuple[str, ...]
     """One name per dimension, or none."""

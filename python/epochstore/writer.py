@@ -285,7 +285,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
     ) -> VariableWriter:
         """Define a variable. Any rank may repeat an identical definition; another one raises `AlreadyExistsError`.
 
-        `dtype=str` is text of any length. Unwritten elements read as `fill_value`, or, with `incremental`, keep the
+        `dtype=str` is text of up to 32 MiB. Unwritten elements read as `fill_value`, or, with `incremental`, keep the
         values of the checkpoint that this one continues. `chunks` overrides the shape of a stored chunk.
         """
         return self.define_many(

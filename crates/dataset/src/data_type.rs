@@ -33,7 +33,7 @@ pub enum DataType {
     FixedBytes(u32),
     /// This many UTF-32 code points, padded with zeros.
     FixedUnicode(u32),
-    /// UTF-8 text of any length. It has its own put and get calls.
+    /// UTF-8 text of variable length, up to 32 MiB each. It has its own put and get calls.
     String,
 }
 
