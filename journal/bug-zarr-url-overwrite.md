@@ -6,9 +6,10 @@
 
 **Cause.** `DirectoryStore` deleted only the keys below a path, and decoded them as strict UTF-8.
 
-**Fix.** `delete_dir` also removes a file at the path itself. Keys use `surrogateescape`.
+**Fix.** `delete_dir` of the root also removes a file at the URL itself. Keys use `surrogateescape`. A first fix did so for every path, and
+another tester then lost a chunk through `del group["a/0"]`. So a member's creation over a regular file is still refused.
 
-**Cost.** One more lookup per deletion.
+**Cost.** One more lookup per deletion of the root.
 
-**Tests.** `test_overwrite_replaces_regular_file`, `test_only_an_overwrite_replaces_regular_file_of_member` and
-`test_overwrite_removes_file_with_non_utf8_name`.
+**Tests.** `test_overwrite_replaces_regular_file`, `test_member_does_not_replace_regular_file`,
+`test_overwrite_removes_file_with_non_utf8_name`, and the case `zarr_deletion_removes_chunk_or_metadata`.

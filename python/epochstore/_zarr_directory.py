@@ -41,12 +41,13 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
 
     async def delete_dir(self, prefix: str) -> None:
         await super().delete_dir(prefix)
-        await asyncio.to_thread(self._remove_regular_file, prefix.strip("/"))
+        if not prefix.strip("/"):
+            await asyncio.to_thread(self._remove_root_file)
 
-    def _remove_regular_file(self, path: str) -> None:
-        """A file at `path` would prevent the creation of a node's directory."""
-        if self._format_path(encode_key(path)).strip(b"/") and self._read_epochs([path])[0] is not None:
-            self._update_blob(path, None, None)
+    def _remove_root_file(self) -> None:
+        """Remove a regular file at the URL itself. One below it may be another node's chunk or document."""
+        if self._root.strip(b"/") and self._read_epochs([""])[0] is not None:
+            self._update_blob("", None, None)
 
     def _get_location(self) -> Hashable:
         return self.container._handle, self._root

@@ -98,16 +98,16 @@ def test_overwrite_replaces_regular_file(run: epochstore.Run) -> None:
     assert FileSystem(run).ls("data.zarr", detail=False) == ["/data.zarr/zarr.json"]
 
 
-def test_only_an_overwrite_replaces_regular_file_of_member(run: epochstore.Run) -> None:
+def test_member_does_not_replace_regular_file(run: epochstore.Run) -> None:
     group = open_group(run)
     FileSystem(run).pipe_file("data.zarr/a", b"1")
-    with pytest.raises(NotADirectoryError):
-        group.create_array("a", data=np.ones(2))
+    for overwrite in (False, True):
+        with pytest.raises(NotADirectoryError):
+            group.create_array("a", data=np.ones(2), overwrite=overwrite)
     for mode in ("a", "w-"):
         with pytest.raises(NotADirectoryError):
             open_group(run, "data.zarr/a", mode)
     assert FileSystem(run).cat_file("data.zarr/a") == b"1"
-    assert group.create_array("a", data=np.ones(2), overwrite=True)[:].tolist() == [1, 1]
 
 
 def interrupt_deletion(run: epochstore.Run) -> None:
