@@ -281,6 +281,7 @@ Models found these, as testers or by reading.
 - [old-voters](bug-old-voters.md): Old voters started a pool service.
 - [opposite-renames](bug-opposite-renames.md): Opposite renames of piped files timed out.
 - [oversized-write-ends-window](bug-oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
+- [overwritten-region-fills-quota](bug-overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
 - [overwritten-column](bug-overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-strings](bug-overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.

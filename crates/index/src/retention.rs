@@ -4,11 +4,12 @@
 //! H1, only what ended in (H0, H1] can become invisible. When pin P is removed, only what ended between P and the next
 //! readable epoch can. Each such range is a sweep, so the cost does not depend on how much other pins retain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use epochstore_protocol::{ContainerId, ContainerUsage, Epoch, Retention, StripeLocation, Threshold, define_threshold};
 
+use crate::bounds::Bounds;
 use crate::container::Container;
 use crate::coverage::count_covered_bytes;
 use crate::expiry::{Expiry, PunchScope, Subject, Sweep};
@@ -21,7 +22,7 @@ use crate::waste::clamp_data_count;
 const STEP_ENTRY_COUNT: Threshold<usize> = define_threshold!(2048, 2..=16);
 /// More sweeps than this are replaced by one that covers them all.
 const SWEEP_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
-/// Upper bound of the entries that one estimate of the retained bytes examines.
+/// Upper bound of the entries that each of the two passes of an estimate of the retained bytes examines.
 const ESTIMATE_ENTRY_COUNT_MAX: usize = 1 << 18;
 
 impl Container {
@@ -101,21 +102,16 @@ impl Container {
             pins.get(pins.partition_point(|&pin| pin < start)).copied().unwrap_or(LAST_EPOCH) < end
         };
         let get_live_bytes = |extent: &ExtentRef| u64::from(self.stripes.get_extent(*extent).live_bytes);
-        let (mut examined_extents, mut examined_keys) = (BTreeSet::new(), BTreeSet::new());
+        let (mut unpinned_piece_counts, mut examined_keys) = (BTreeMap::new(), BTreeSet::new());
         let (mut byte_count, mut examined_count) = (0, 0);
         for (end, subject) in self.expiries.range((self.retention.horizon, Subject::Sections)..) {
             examined_count += 1;
             match subject {
                 _ if examined_count > ESTIMATE_ENTRY_COUNT_MAX => break,
                 // A tombstone starts at its end, and has no extent.
-                Subject::ExtentPiece { chunk_slot, start, bounds, .. } if start < end => {
+                Subject::ExtentPiece { chunk_slot, start, bounds, .. } if start < end && !is_retained(*start, *end) => {
                     for piece in self.chunks.slab[*chunk_slot].find_pieces(&Filter::select_visible(bounds, *start)) {
-                        if examined_extents.insert(piece.extent) {
-                            let (mut pieces, search_count) = self.find_pieces_of_extent(piece.extent);
-                            pieces.retain(|piece| is_retained(piece.footprint.start, piece.footprint.end));
-                            byte_count += get_live_bytes(&piece.extent).saturating_sub(count_covered_bytes(pieces));
-                            examined_count += search_count;
-                        }
+                        *unpinned_piece_counts.entry(piece.extent).or_default() += 1;
                     }
                 }
                 Subject::Version(key) if examined_keys.insert(key) => {
@@ -132,6 +128,46 @@ impl Container {
                     examined_count += versions.len();
                 }
                 _ => {}
+            }
+        }
+        byte_count + self.count_unpinned_extent_bytes(unpinned_piece_counts, is_retained)
+    }
+
+    /// Returns the live bytes that no retained piece covers, of the extents in `unpinned_piece_counts`.
+    fn count_unpinned_extent_bytes(
+        &self,
+        unpinned_piece_counts: BTreeMap<ExtentRef, u32>,
+        is_retained: impl Fn(Epoch, Epoch) -> bool,
+    ) -> u64 {
+        let (mut byte_count, mut examined_count) = (0, 0);
+        // One search per extent would be quadratic in the versions of a region, so each chunk is searched once.
+        let mut searches = BTreeMap::<u32, (Bounds, BTreeMap<_, Vec<_>>)>::new();
+        for (extent, piece_count) in unpinned_piece_counts {
+            let stored = self.stripes.get_extent(extent);
+            if piece_count == stored.reference_count {
+                byte_count += u64::from(stored.live_bytes);
+                continue;
+            }
+            let (envelope, retained_pieces) =
+                searches.entry(stored.chunk_slot).or_insert_with(|| (stored.bounds.clone(), BTreeMap::new()));
+            envelope.include(&stored.bounds);
+            retained_pieces.insert(extent, Vec::new());
+        }
+        for (chunk_slot, (envelope, mut retained_pieces)) in searches {
+            if examined_count > ESTIMATE_ENTRY_COUNT_MAX {
+                break;
+            }
+            for piece in self.chunks.slab[chunk_slot].find_pieces(&Filter::new(&envelope)) {
+                examined_count += 1;
+                if let Some(pieces) = retained_pieces.get_mut(&piece.extent)
+                    && is_retained(piece.footprint.start, piece.footprint.end)
+                {
+                    pieces.push(piece);
+                }
+            }
+            for (extent, pieces) in retained_pieces {
+                let live_bytes = u64::from(self.stripes.get_extent(extent).live_bytes);
+                byte_count += live_bytes.saturating_sub(count_covered_bytes(pieces));
             }
         }
         byte_count

@@ -70,6 +70,18 @@ fn estimated_retained_bytes_match_the_result_of_aggregation() {
 }
 
 #[test]
+fn estimated_retained_bytes_exclude_all_versions_of_an_overwritten_region() {
+    for offset_step in [0, 1] {
+        let mut driver = Driver::default();
+        for index in 0..=2000 {
+            driver.write(&[make_region(0, &[(index * offset_step, 64 * KIB)])]);
+        }
+        let expected_bytes = u64::from(64 * KIB + 2000 * offset_step) * 18 / 16;
+        assert_eq!(driver.index.estimate_retained_bytes(CONTAINER, &[]), expected_bytes, "offset_step={offset_step}");
+    }
+}
+
+#[test]
 fn pending_work_is_reported_until_it_is_done() {
     let mut driver = Driver::default();
     let regions = [make_region(0, &[(0, MIB)])];
