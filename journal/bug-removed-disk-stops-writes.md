@@ -7,7 +7,7 @@ checkpoints failed with `NoSpace`.
 
 **Cause.** Only a server with a failed disk reported a shortage of space.
 
-**Fix.** A nearly full server asks five peers for their status, and reports a shortage if most have more working disks, are over a
+**Fix.** A nearly full server asks [its peers](bug-adjacent-drains-stop-writes.md) for their status, and reports a shortage if most have more working disks, are over a
 quarter larger and have more room.
 
 **Rejected.** A stored count of disks, which would mark every server after a disk was removed from each. Comparing sizes alone

@@ -3,11 +3,12 @@
 //! Such a server asks to be marked slow, so that writers and rebuild use the others. Fullness alone is no reason: servers
 //! of equal size fill up together.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use epochstore_pool::PoolNode;
-use epochstore_protocol::{Request, Response, ServerId, ServerStatus, SlowCause, SlowEvidence};
+use epochstore_protocol::{Request, Response, ServerId, SlowCause, SlowEvidence};
 use epochstore_storage::Access;
 use epochstore_transport::{Connector, Credential, Payload};
 use futures::future::join_all;
@@ -22,7 +23,7 @@ const CHECK_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_m
 const USED_BYTES_DIVISORS: [u64; 2] = [8, 4];
 /// A peer is larger if it has more devices, and its size exceeds this server's by the latter divided by this value.
 const SIZE_MARGIN_DIVISOR: u64 = 4;
-/// A nearly full server compares its size with this many peers, once per interval.
+/// A nearly full server asks this many peers for their size per interval, until it has asked all, and then repeats.
 const PEER_COUNT: usize = 5;
 const PEER_QUERY_INTERVAL: Duration = Duration::from_secs(3);
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ impl Devices {
         let connector = Connector::new(credential.clone());
         let mut conditions = self.selector.watch_conditions();
         let is_detached = |condition: &DeviceCondition| condition.health.get_access() == Access::Detached;
-        let (mut peers, mut query_time) = (Vec::new(), Instant::now());
+        let (mut peers, mut query_time) = (PeerSample::default(), Instant::now());
         loop {
             let has_lost_device =
                 conditions.borrow_and_update()[..self.active.len()].iter().any(is_detached) || !self.failed.is_empty();
@@ -50,20 +51,22 @@ impl Devices {
             let required_bytes = used_bytes / USED_BYTES_DIVISORS[usize::from(had_shortage)];
             let is_nearly_full = available_bytes < required_bytes;
             if is_nearly_full && !has_lost_device && Instant::now() >= query_time {
-                let answers = fetch_peer_statuses(node, &connector, instance.server).await;
-                peers = if answers.is_empty() { peers } else { answers };
+                peers.query_next_peers(node, &connector, instance.server).await;
                 query_time = Instant::now() + PEER_QUERY_INTERVAL;
+            } else if Instant::now() >= query_time + PEER_QUERY_INTERVAL {
+                // Answers from an earlier period of fullness must not outvote current ones.
+                peers.spaces.clear();
             }
             // A peer on the same file system can store more, but has no more room.
-            let is_larger = |&ServerStatus { storage: peer, ref target_spaces, .. }: &ServerStatus| {
+            let is_larger = |peer: &PeerSpace| {
                 let size_bytes = available_bytes + used_bytes;
-                target_spaces.len() > self.active.len()
+                peer.device_count > self.active.len()
                     && peer.available_bytes.saturating_add(peer.used_bytes)
                         > size_bytes + size_bytes / SIZE_MARGIN_DIVISOR
                     && (had_shortage || peer.available_bytes > available_bytes + required_bytes)
             };
-            let is_undersized =
-                has_lost_device || 2 * peers.iter().filter(|peer| is_larger(peer)).count() > peers.len();
+            let is_undersized = has_lost_device
+                || 2 * peers.spaces.values().filter(|peer| is_larger(peer)).count() > peers.spaces.len();
             let evidence =
                 SlowEvidence { cause: SlowCause::AvailableSpace, value: available_bytes, peer_value: required_bytes };
             *self.space_shortage.lock() = (is_nearly_full && is_undersized).then_some(evidence);
@@ -72,16 +75,40 @@ impl Devices {
     }
 }
 
-/// Returns the answers of the servers that follow `server` in the map and are up.
-async fn fetch_peer_statuses(node: &PoolNode, connector: &Connector, server: ServerId) -> Vec<ServerStatus> {
-    let Some(map) = node.watch_map().borrow().clone() else { return Vec::new() };
-    let others = map.servers.iter().cycle().skip(server.0 as usize).take(map.servers.len()).skip(1);
-    let requests = others.filter(|entry| entry.state.is_up()).take(PEER_COUNT).map(async |entry| {
-        let reply = connector.send_request(&entry.address, &Request::GetStatus, Payload::new());
-        match timeout(PEER_QUERY_TIMEOUT, reply).await.ok()?.ok()?.response {
-            Response::Status(status) => Some(*status),
-            _ => None,
-        }
-    });
-    join_all(requests).await.into_iter().flatten().collect()
+struct PeerSpace {
+    device_count: usize,
+    available_bytes: u64,
+    used_bytes: u64,
+}
+
+#[derive(Default)]
+struct PeerSample {
+    /// The last answer of each peer that is up, by its index in the map.
+    spaces: BTreeMap<usize, PeerSpace>,
+    query_count: usize,
+}
+
+impl PeerSample {
+    async fn query_next_peers(&mut self, node: &PoolNode, connector: &Connector, server: ServerId) {
+        let Some(map) = node.watch_map().borrow().clone() else { return };
+        let is_up = |index: &usize| map.servers.get(*index).is_some_and(|entry| entry.state.is_up());
+        let server_count = map.servers.len();
+        let indexes: Vec<_> =
+            (1..server_count).map(|offset| (server.0 as usize + offset) % server_count).filter(is_up).collect();
+        // Consecutive servers often share a rack or a maintenance step, so each query is spread over the map.
+        let request_count = PEER_COUNT.min(indexes.len());
+        let requests = (0..request_count).map(async |request_index| {
+            let index = indexes[(self.query_count + request_index * indexes.len() / request_count) % indexes.len()];
+            let reply = connector.send_request(&map.servers[index].address, &Request::GetStatus, Payload::new());
+            let Response::Status(status) = timeout(PEER_QUERY_TIMEOUT, reply).await.ok()?.ok()?.response else {
+                return None;
+            };
+            let (available_bytes, used_bytes) = (status.storage.available_bytes, status.storage.used_bytes);
+            Some((index, PeerSpace { device_count: status.target_spaces.len(), available_bytes, used_bytes }))
+        });
+        let answers = join_all(requests).await;
+        self.spaces.retain(|index, _| is_up(index));
+        self.spaces.extend(answers.into_iter().flatten());
+        self.query_count += 1;
+    }
 }
