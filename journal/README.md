@@ -287,6 +287,7 @@ Models found these, as testers or by reading.
 - [overwritten-strings](bug-overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
 - [client-mtu-fault](bug-client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
+- [client-mtu-fault-to-two-servers](bug-client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
 - [server-mtu-fault](bug-server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
 - [stale-quota-usage](bug-stale-quota-usage.md): A quota refused a write that fitted after a small deletion.
 - [partial-link-faults](bug-partial-link-faults.md): Link faults that the tunnel did not bypass.
