@@ -321,6 +321,7 @@ Models found these, as testers or by reading.
 - [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
 - [revocation-in-wrong-pool](bug-revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
 - [rollback-copies-index](bug-rollback-copies-index.md): A rollback doubled the index memory.
+- [rollback-leaks-incremental-arrays](bug-rollback-leaks-incremental-arrays.md): A restored incremental array outlives its checkpoints (open).
 - [rollback-restores-staging](bug-rollback-restores-staging.md): A rollback restored half of an unfinished replacement.
 - [rollback-starvation](bug-rollback-starvation.md): Deletions starved a rollback.
 - [scrub-count-too-early](bug-scrub-count-too-early.md): `pool scrub` printed too few corrupt fragments.

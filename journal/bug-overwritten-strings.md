@@ -9,7 +9,7 @@ Found by a model, as a tester.
 **Fix.** A handle logs its blobs, and removes one once its own later puts have all the blob's elements.
 
 **Rejected.** For overwrites across handles, the commit would have to read every reference. Those strings stay until their
-checkpoint is deleted.
+checkpoint is deleted (expected failure `strings_overwritten_by_other_rank_are_kept`).
 
 **Cost.** One log entry per put, up to 262,144 per handle, and one deletion per overwritten blob.
 

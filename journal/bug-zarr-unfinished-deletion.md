@@ -10,7 +10,8 @@
 
 **Cost.** One more read per assignment, update and writable `open_array`, and one per commit of a deletion at a URL.
 
-**Limit.** Until then, readers still see the arrays beyond the first 3,500 documents of such a group.
+**Limit.** Until then, readers still see the arrays beyond the first 3,500 documents of such a group
+(expected failure `zarr_killed_deletion_leaves_readable_arrays`).
 
 **Tests.** `test_deletion_keeps_a_directory_that_was_moved_in_later`, `test_creation_finishes_a_deletion_above_its_url`,
 `test_unfinished_deletion_removes_no_later_write`.

@@ -20,11 +20,11 @@ ARRAY_COUNT = 1000 if IS_CONTROL else 3000
 ARRAY_OPTIONS = {"shape": (2,), "dtype": "i4", "zarr_format": 2}
 
 
-async def store_documents(store):
+async def store_documents(store, array_count):
     """Store what `create_array` would, with fewer requests."""
     documents = zarr.create_array({}, **ARRAY_OPTIONS).metadata.to_buffer_dict(default_buffer_prototype())
     for name, value in documents.items():
-        await asyncio.gather(*(store.set(f"stations/{index:04}/{name}", value) for index in range(ARRAY_COUNT)))
+        await asyncio.gather(*(store.set(f"stations/{index:04}/{name}", value) for index in range(array_count)))
 
 
 def delete_group():
@@ -34,7 +34,7 @@ def delete_group():
 def check_behaviour(pool):
     store = ZarrStore(pool.open_run())
     zarr.create_group(store, path="stations", zarr_format=2)
-    asyncio.run(store_documents(store))
+    asyncio.run(store_documents(store, ARRAY_COUNT))
     process = start_process(delete_group, start_method="spawn")
     while store.get_sync("stations/.zgroup") is not None:
         assert_true(process.is_alive(), "the deleting process exited before its first commit")
