@@ -192,6 +192,7 @@ Models found these, as testers or by reading.
 - [deleted-ancestor](bug-deleted-ancestor.md): A repeated step skipped its deleted base.
 - [deleted-attempt-commits](bug-deleted-attempt-commits.md): An attempt committed after its deletion.
 - [deleted-base-after-restart](bug-deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
+- [deleted-base-without-restart-base](bug-deleted-base-without-restart-base.md): A job skipped a deleted base after an aborted or ambiguous first attempt.
 - [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
 - [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.
@@ -245,6 +246,7 @@ Models found these, as testers or by reading.
 - [lowest-python-versions](bug-lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
 - [map-during-file-move](bug-map-during-file-move.md): A start could prefer the pool service's old directory.
 - [mapper-key-patterns](bug-mapper-key-patterns.md): A mapper's missing key was a pattern.
+- [missing-parent-refuses-base](bug-missing-parent-refuses-base.md): Going back was refused although nothing was deleted.
 - [modification-time-order](bug-modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](bug-modification-times.md): Modification times were replaced.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.
@@ -357,6 +359,7 @@ Models found these, as testers or by reading.
 - [unsafe-membership-changes](bug-unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
 - [unstarted-worker](bug-unstarted-worker.md): A worker that dies before its first call is not detected (open).
 - [upgraded-full-disk](bug-upgraded-full-disk.md): A pool that was upgraded on full file systems does not start a second time (open).
+- [upgraded-run-refuses-first-step](bug-upgraded-run-refuses-first-step.md): A run that 0.4.0 began could not repeat its first step.
 - [values-fill-shared-index](bug-values-fill-shared-index.md): A container with a quota exhausted the index memory.
 - [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
 - [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.

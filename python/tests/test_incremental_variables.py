@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import pickle
 
 import pytest
@@ -50,6 +51,39 @@ def test_restarted_job_repeats_the_first_step_or_one_with_a_base(
     run.set_retention(5)
     write_element(restart_after_deletions(run, deleted_steps), step)
     assert run.open_checkpoint(step)["total"][:].tolist() == [*range(step + 1)] + [0] * (5 - step)
+
+
+def assert_step_needs_base(run: epochstore.Run, step: int, is_deleted: bool) -> None:
+    """Commit step 5 in a new job, and repeat `step`, which must fail exactly if its base is deleted."""
+    restarted = run.pool.container(run.name)
+    write_element(restarted, 5)
+    if is_deleted:
+        run.delete_checkpoint(step - 1)
+    with pytest.raises(epochstore.InvalidArgumentError, match="base") if is_deleted else contextlib.nullcontext():
+        write_element(restarted, step)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("step", [2, 3, 4])
+@pytest.mark.parametrize("commit_order", list(itertools.permutations([2, 3, 4])))
+def test_base_is_found_behind_overlapping_attempts(
+    run: epochstore.Run, commit_order: tuple[int, ...], step: int, is_deleted: bool
+) -> None:
+    run.begin_checkpoint(1).commit()
+    checkpoints = {overlapping_step: run.begin_checkpoint(overlapping_step) for overlapping_step in (2, 3, 4)}
+    for overlapping_step in commit_order:
+        checkpoints[overlapping_step].commit()
+    assert_step_needs_base(run, step, is_deleted)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_base_is_found_behind_an_uncertain_base(run: epochstore.Run, is_deleted: bool) -> None:
+    for step in (1, 2):
+        run.begin_checkpoint(step).commit()
+    for step in (1, 2):
+        run.open_checkpoint(step).close()
+    run.begin_checkpoint(3).commit()
+    assert_step_needs_base(run, 3, is_deleted)
 
 
 def test_deleted_base_between_two_named_bases_is_detected(run: epochstore.Run) -> None:

@@ -69,8 +69,9 @@ impl JobState {
 
     pub(crate) fn record_commit(&mut self, ownership: &Ownership, manifest: &Manifest) {
         let Ownership { attempt, access, ref history, lacks_predecessor, .. } = *ownership;
+        let parents = history.lock().list_parents();
         history.lock().add_checkpoint(attempt, manifest);
-        self.lineage.record_commit(attempt, access, (!lacks_predecessor).then_some(history));
+        self.lineage.record_commit(attempt, &parents, access, (!lacks_predecessor).then_some(history));
         self.has_inherited_arrays |= manifest.variables.iter().any(|variable| variable.definition.is_incremental);
         // An attempt that has begun meanwhile may change the arrays.
         if access.is_exclusive() && self.last_begin.as_ref().is_some_and(|(_, epoch)| epoch.0 == attempt.serial) {

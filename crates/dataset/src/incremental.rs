@@ -16,10 +16,9 @@ use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::acquisition::acquire_arrays;
-use self::ancestry::load_parent;
 pub(crate) use self::inheritance::InheritedVariables;
 use crate::format::Manifest;
-use crate::incremental::history::{SharedHistory, VariableHistory};
+use crate::incremental::history::{SharedHistory, VariableHistory, load_parents};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
 use crate::record::list_array_names;
 
@@ -106,6 +105,7 @@ impl Lineage {
     pub(crate) fn record_commit(
         &mut self,
         checkpoint: AttemptId,
+        parents: &[AttemptId],
         access: IncrementalAccess,
         history: Option<&SharedHistory>,
     ) {
@@ -116,6 +116,10 @@ impl Lineage {
         {
             self.restart_base = if ancestors.insert(base) { Some(base) } else { self.restart_base.min(Some(base)) };
             ancestors.extract_if(base..checkpoint, |ancestor| *ancestor != base).for_each(drop);
+        }
+        // The base was uncertain, or an overlapping attempt chose it.
+        if parents.iter().any(|parent| !ancestors.contains(parent)) {
+            self.restart_base = self.restart_base.max(Some(checkpoint));
         }
         ancestors.insert(checkpoint);
         // Overlapping attempts commit in any order.
@@ -168,10 +172,11 @@ impl Lineage {
         let pending_base = self.pending_base.map(|(_, pending)| pending).filter(|_| self.opened.is_empty());
         let deleted_base = pending_base.filter(|&pending| pending.step < step && Some(pending) > base);
         let is_refused = is_current_deleted || deleted_base.is_some() || (self.is_ambiguous && base == self.committed);
+        let pending_restart_base = pending_base.filter(|pending| !self.ancestors.contains(pending));
         let mut history = VariableHistory::default();
         if access == IncrementalAccess::Allowed
             && !is_refused
-            && !Box::pin(self.may_skip_ancestor(container, checkpoints, step, base)).await?
+            && !Box::pin(self.may_skip_ancestor(container, checkpoints, step, base, pending_restart_base)).await?
         {
             if let Some(base) = base {
                 history = self.load_history(container, checkpoints, base).await?;
@@ -180,13 +185,19 @@ impl Lineage {
         }
         // A base that is only a guess must not reach later attempts through this one, but its variables' names must.
         let possible_bases = current.into_iter().chain(deleted_base).chain(base).chain(ids.last().copied());
-        for possible_base in BTreeSet::from_iter(possible_bases) {
+        for possible_base in BTreeSet::from_iter(possible_bases.chain(pending_restart_base)) {
+            history.add_possible_base(possible_base);
             match self.find_history_source(checkpoints, possible_base) {
                 Some(source) => history.add_possible_ancestor(self.load_history(container, checkpoints, source).await?),
                 None => history.add_unreadable_ancestor(possible_base),
             }
         }
-        let is_ambiguous = is_refused || history.has_incremental_variables();
+        // The run's first step has no base to name, so its commit refuses a partial write instead.
+        let may_be_first_step = base.is_none()
+            && access == IncrementalAccess::Allowed
+            && self.ancestors.iter().all(|ancestor| ancestor.step >= step)
+            && !history.has_step_below(step);
+        let is_ambiguous = is_refused || (history.has_incremental_variables() && !may_be_first_step);
         Ok((None, history, if is_ambiguous { IncrementalAccess::AmbiguousBase } else { IncrementalAccess::Allowed }))
     }
 
@@ -205,35 +216,40 @@ impl Lineage {
     }
 
     /// Returns whether a deleted ancestor may have been the default base of `step`, instead of `base`.
+    /// `pending_restart_base` is the base of an uncommitted attempt, if it is not among `ancestors`.
     async fn may_skip_ancestor(
         &self,
         container: &Container,
         checkpoints: &BTreeMap<AttemptId, Snapshot>,
         step: i64,
         base: Option<AttemptId>,
+        pending_restart_base: Option<AttemptId>,
     ) -> Result<bool> {
         if !self.opened.is_empty() {
             return Ok(false);
         }
         let is_possible_base = |ancestor: &AttemptId| ancestor.step < step || Some(*ancestor) == base;
-        let known_ancestor = self.ancestors.iter().copied().rfind(is_possible_base);
-        // All ancestors that the job does not know are older than `restart_base`.
-        if known_ancestor > base || base >= self.restart_base {
-            return Ok(known_ancestor > base);
+        if self.ancestors.iter().copied().rfind(is_possible_base) > base {
+            return Ok(true);
         }
-        if let Some(committed) = self.committed
-            && !self.load_history(container, checkpoints, committed).await?.may_have_step_below(step)
-        {
-            return Ok(false);
-        }
-        let mut next_ancestor = self.restart_base;
-        while let Some(ancestor) = next_ancestor {
-            if is_possible_base(&ancestor) {
-                return Ok(Some(ancestor) > base);
+        // All ancestors that the job does not know are those of a restart base.
+        let mut unvisited_ancestors = BTreeSet::new();
+        let origins = [self.restart_base.zip(self.committed), pending_restart_base.zip(pending_restart_base)];
+        for (origin, descendant) in origins.into_iter().flatten().filter(|(origin, _)| Some(*origin) > base) {
+            if self.find_history_source(checkpoints, descendant).is_none()
+                || self.load_history(container, checkpoints, descendant).await?.may_have_step_below(step)
+            {
+                unvisited_ancestors.insert(origin);
             }
-            next_ancestor = load_parent(container, checkpoints, ancestor).await?;
         }
-        Ok(true)
+        while let Some(ancestor) = unvisited_ancestors.pop_last().filter(|ancestor| Some(*ancestor) > base) {
+            if ancestor.step < step {
+                return Ok(true);
+            }
+            let Some(parents) = load_parents(container, checkpoints, ancestor).await? else { return Ok(true) };
+            unvisited_ancestors.extend(parents);
+        }
+        Ok(false)
     }
 
     /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of

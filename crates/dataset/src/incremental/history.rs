@@ -8,7 +8,7 @@ use std::sync::Arc;
 use epochstore_client::{Container, Error, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use super::ancestry::{ANCESTRY_AKEY, Ancestry};
+use super::ancestry::{ANCESTRY_AKEY, Ancestry, POSSIBLE_BASES_AKEY};
 use super::name_filter::NameFilter;
 use crate::CheckpointReader;
 use crate::attempt_record::{AttemptStatus, load_attempt_records, load_status};
@@ -38,6 +38,9 @@ pub(crate) struct VariableHistory {
     unknown_sources: UnknownSources,
     #[serde(skip)]
     ancestry: Ancestry,
+    /// The candidates for the parent, if that is uncertain.
+    #[serde(skip)]
+    possible_bases: Vec<AttemptId>,
 }
 
 /// What may have a variable that [`VariableHistory::sources`] lacks.
@@ -113,6 +116,20 @@ impl VariableHistory {
         self.unreadable_step.is_some() || self.ancestry.lowest_step < step
     }
 
+    /// Returns whether an ancestor is known to have a lower step than `step`.
+    pub(crate) fn has_step_below(&self, step: i64) -> bool {
+        self.ancestry.lowest_step != Ancestry::UNKNOWN.lowest_step && self.ancestry.lowest_step < step
+    }
+
+    /// Returns the parent of the next checkpoint, or all possible ones if it is uncertain.
+    pub(crate) fn list_parents(&self) -> Vec<AttemptId> {
+        self.ancestry.parent.map_or_else(|| self.possible_bases.clone(), |parent| vec![parent])
+    }
+
+    pub(crate) fn add_possible_base(&mut self, base: AttemptId) {
+        self.possible_bases.push(base);
+    }
+
     /// Returns the name of each array that can be continued, with the checkpoint that has its contents.
     pub(crate) fn list_arrays(&self) -> BTreeMap<String, AttemptId> {
         let arrays = self.sources.iter().filter(|(_, source)| source.kind == SourceKind::Array);
@@ -186,9 +203,6 @@ impl VariableHistory {
         }
         history.add_predecessors(open_serials);
         let lacks_predecessor = !history.unknown_sources.predecessor_serials.is_empty();
-        if lacks_predecessor {
-            history.ancestry.parent = None;
-        }
         OmittedRecord { lacks_predecessor, history }
     }
 
@@ -222,6 +236,10 @@ impl OmittedRecord {
             (open_run_object(container), attempt.format_values_dkey(), container.begin_batch());
         let ancestry = std::mem::take(&mut self.history.ancestry);
         batch.put_value(&object, dkey.as_bytes(), ANCESTRY_AKEY, encode_record(&ancestry))?;
+        let possible_bases = std::mem::take(&mut self.history.possible_bases);
+        if ancestry.parent.is_none() && !possible_bases.is_empty() {
+            batch.put_value(&object, dkey.as_bytes(), POSSIBLE_BASES_AKEY, compress_record(&possible_bases))?;
+        }
         if self != Self::default() {
             batch.put_value(&object, dkey.as_bytes(), OMITTED_AKEY, compress_record(&self))?;
             batch.put_value(
@@ -233,6 +251,41 @@ impl OmittedRecord {
         }
         batch.commit().await.map(drop)
     }
+}
+
+/// Returns the possible parents of `attempt`, which are older. `None` means that they are unknown, because a checkpoint
+/// that records them is deleted, is damaged or precedes disk format 5.
+pub(super) async fn load_parents(
+    container: &Container,
+    checkpoints: &BTreeMap<AttemptId, Snapshot>,
+    attempt: AttemptId,
+) -> Result<Option<Vec<AttemptId>>> {
+    let (mut parents, mut source) = (Vec::new(), attempt);
+    // The bound ends a cycle of invalid records.
+    for _ in 0..checkpoints.len() {
+        let Some(snapshot) = checkpoints.get(&source) else { break };
+        let history = match load_record(&CheckpointReader::new(container, source, snapshot.clone())).await {
+            Err(Error::DataUnreadable(_) | Error::Corrupt(_)) => break,
+            result => result?.history,
+        };
+        let (stored_parents, serials) = (history.list_parents(), &history.unknown_sources.predecessor_serials);
+        if (stored_parents.is_empty() && history.may_have_step_below(i64::MAX))
+            || (!serials.is_empty() && has_deleted_predecessor(container, checkpoints, source, serials.clone()).await?)
+        {
+            break;
+        }
+        parents.extend(serials.iter().filter_map(|serial| checkpoints.keys().find(|listed| listed.serial == *serial)));
+        match history.ancestry.parent {
+            // An overlapping successor committed first, and recorded the ancestors that both have.
+            Some(successor) if successor > attempt => source = successor,
+            _ => {
+                return Ok(Some(
+                    parents.into_iter().chain(stored_parents).filter(|parent| *parent < attempt).collect(),
+                ));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Returns whether one of the predecessors of `attempt`, which have `serials`, may have committed and been deleted.
@@ -292,11 +345,11 @@ async fn load_checkpoint(checkpoint: &CheckpointReader) -> Result<OmittedRecord>
 
 async fn load_record(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
     let (object, dkey) = (open_run_object(&checkpoint.container), checkpoint.attempt.format_values_dkey());
-    let keys =
-        [OMITTED_AKEY, LEGACY_OMITTED_AKEY, UNKNOWN_SOURCES_AKEY, ANCESTRY_AKEY].map(|akey| (dkey.as_bytes(), akey));
+    let keys = [OMITTED_AKEY, LEGACY_OMITTED_AKEY, UNKNOWN_SOURCES_AKEY, POSSIBLE_BASES_AKEY, ANCESTRY_AKEY]
+        .map(|akey| (dkey.as_bytes(), akey));
     let values = object.get_many(&keys, &checkpoint.get_position()).await?.value;
     let mut record = match &values[..] {
-        [Some(stored), _, unknown_sources, _] => {
+        [Some(stored), _, unknown_sources, ..] => {
             let mut record: OmittedRecord = decompress_record(&stored.value)?;
             if let Some(stored) = unknown_sources {
                 record.history.unknown_sources = decompress_record(&stored.value)?;
@@ -310,6 +363,9 @@ async fn load_record(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
         [.., Some(stored)] => decode_record(&stored.value)?,
         _ => Ancestry::UNKNOWN,
     };
+    if let [.., Some(stored), _] = &values[..] {
+        record.history.possible_bases = decompress_record(&stored.value)?;
+    }
     Ok(record)
 }
 
