@@ -80,7 +80,7 @@ pub(crate) struct OpenFile {
     synced_count: AtomicU64,
     /// The count of cancelled write calls, which may have changed the file too.
     cancelled_count: AtomicU64,
-    /// The count of those that a successful sync covers.
+    /// The count of those for which a sync has updated the modification time.
     synced_cancelled_count: AtomicU64,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
     has_set_id_bits: AtomicBool,
@@ -384,12 +384,16 @@ impl File {
     pub async fn sync_writes(&self) -> Result<()> {
         let write_count = self.0.write_count.load(Ordering::SeqCst);
         let cancelled_count = self.0.cancelled_count.load(Ordering::SeqCst);
-        let is_modified = self.0.synced_count.load(Ordering::SeqCst) < write_count
-            || self.0.synced_cancelled_count.load(Ordering::SeqCst) < cancelled_count;
+        let has_cancelled_write = self.0.synced_cancelled_count.load(Ordering::SeqCst) < cancelled_count;
+        let is_modified = self.0.synced_count.load(Ordering::SeqCst) < write_count || has_cancelled_write;
         let record_sync = || {
             self.0.synced_count.fetch_max(write_count, Ordering::SeqCst);
         };
-        self.wait_for_writes().await.inspect_err(|_| record_sync())?;
+        let write_result = self.wait_for_writes().await.inspect_err(|_| record_sync());
+        // Cancelling a write above `QUEUED_WRITE_BYTES_MAX` fails the handle, but the write may still commit.
+        if write_result.is_err() && !has_cancelled_write {
+            return write_result;
+        }
         self.invalidate_cache();
         if (is_modified || self.0.is_exported.load(Ordering::SeqCst)) && !self.0.is_attached {
             let update = |record: &mut Record| {
@@ -397,11 +401,13 @@ impl File {
                     self.apply_set_id_policy(record);
                 }
             };
-            self.0.file_system.update_record(self.get_node(), Some(None), update).await?;
+            if let Err(error) = self.0.file_system.update_record(self.get_node(), Some(None), update).await {
+                return write_result.and(Err(error));
+            }
         }
         record_sync();
         self.0.synced_cancelled_count.fetch_max(cancelled_count, Ordering::SeqCst);
-        Ok(())
+        write_result
     }
 
     /// Discards the data that this file system has read ahead for the file.
