@@ -349,6 +349,8 @@ Models found these, as testers or by reading.
 - [suspended-put](bug-suspended-put.md): A suspended put was taken for a dead one.
 - [suspension-refuses-reads](bug-suspension-refuses-reads.md): A stall of writes made data unreadable.
 - [swapped-disks-without-replicas](bug-swapped-disks-without-replicas.md): An upgrade adopted another server's disk that had no index replica.
+- [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stores index replicas on a foreign disk before it refuses it.
+- [rebuilt-server-refuses-own-disk](bug-rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
 - [two-wrong-clocks](bug-two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unallocated-reserve](bug-unallocated-reserve.md): A full file system stopped a pool or a start.
 - [unavailable-beginning](bug-unavailable-beginning.md): A beginning that reported no change had fenced the running job.
