@@ -177,6 +177,8 @@ Models found these, as testers or by reading.
 - [client-clock-step](bug-client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [client-hangs](bug-client-hangs.md): Two hangs in the Rust API.
 - [client-link-fault](bug-client-link-fault.md): One broken link between a client and a server failed the client's calls.
+- [client-mtu-fault-to-two-servers](bug-client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
+- [client-mtu-fault](bug-client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
 - [compaction-spare-segment](bug-compaction-spare-segment.md): Compaction filled the spare segment.
 - [concurrent-renames](bug-concurrent-renames.md): Concurrent renames to one name blocked each other.
 - [concurrent-rollbacks](bug-concurrent-rollbacks.md): Rollbacks of a container and of arrays aborted each other.
@@ -193,8 +195,8 @@ Models found these, as testers or by reading.
 - [deleted-attempt-commits](bug-deleted-attempt-commits.md): An attempt committed after its deletion.
 - [deleted-base-after-restart](bug-deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
 - [deleted-base-without-restart-base](bug-deleted-base-without-restart-base.md): A job skipped a deleted base after an aborted or ambiguous first attempt.
-- [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
+- [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.
 - [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.
 - [discarded-disk-blocks-start](bug-discarded-disk-blocks-start.md): A disk from after a restored backup blocked the pool's start.
@@ -247,6 +249,7 @@ Models found these, as testers or by reading.
 - [lowest-python-versions](bug-lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
 - [map-during-file-move](bug-map-during-file-move.md): A start could prefer the pool service's old directory.
 - [mapper-key-patterns](bug-mapper-key-patterns.md): A mapper's missing key was a pattern.
+- [misplaced-segments-refused](bug-misplaced-segments-refused.md): A server refused its directory whose only segment was misplaced.
 - [missing-parent-refuses-base](bug-missing-parent-refuses-base.md): Going back was refused although nothing was deleted.
 - [modification-time-order](bug-modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](bug-modification-times.md): Modification times were replaced.
@@ -285,14 +288,10 @@ Models found these, as testers or by reading.
 - [old-voters](bug-old-voters.md): Old voters started a pool service.
 - [opposite-renames](bug-opposite-renames.md): Opposite renames of piped files timed out.
 - [oversized-write-ends-window](bug-oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
-- [overwritten-region-fills-quota](bug-overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
 - [overwritten-column](bug-overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
+- [overwritten-region-fills-quota](bug-overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
 - [overwritten-strings](bug-overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](bug-own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
-- [client-mtu-fault](bug-client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
-- [client-mtu-fault-to-two-servers](bug-client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
-- [server-mtu-fault](bug-server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
-- [stale-quota-usage](bug-stale-quota-usage.md): A quota refused a write that fitted after a small deletion.
 - [partial-link-faults](bug-partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [paused-exclusion](bug-paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
@@ -306,6 +305,7 @@ Models found these, as testers or by reading.
 - [python-writer-interrupts](bug-python-writer-interrupts.md): Ctrl-C let a checkpoint commit wrong values.
 - [quota-own-intents](bug-quota-own-intents.md): A quota counted a write against itself.
 - [read-existence-check](bug-read-existence-check.md): Reads took one validated epoch for an interval.
+- [rebuilt-server-refuses-own-disk](bug-rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
 - [recovery-with-retired-seeds](bug-recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
 - [refused-define](bug-refused-define.md): A refused define had effects.
 - [refused-writes-fill-pool](bug-refused-writes-fill-pool.md): Writes beyond a quota filled the pool.
@@ -313,11 +313,12 @@ Models found these, as testers or by reading.
 - [rename-and-queued-writes](bug-rename-and-queued-writes.md): A rename skipped queued writes, or hid their failure.
 - [renamed-cluster](bug-renamed-cluster.md): `cluster stop` missed the servers of a renamed directory.
 - [repeated-punches](bug-repeated-punches.md): Repeated punches of one dkey stopped the pool.
-- [repeated-truncations](bug-repeated-truncations.md): Many truncations in one batch took quadratic time.
 - [repeated-slab](bug-repeated-slab.md): A get left elements unread after a repeated put.
+- [repeated-truncations](bug-repeated-truncations.md): Many truncations in one batch took quadratic time.
 - [replaced-data-directory](bug-replaced-data-directory.md): Writes went to a data directory that had been replaced.
 - [replaced-log-file](bug-replaced-log-file.md): Writes went to a file that had been replaced.
 - [replacement-results](bug-replacement-results.md): Wrong results of replacements and creations.
+- [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stores index replicas on a foreign disk before it refuses it.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
@@ -334,6 +335,7 @@ Models found these, as testers or by reading.
 - [sequential-file-writes](bug-sequential-file-writes.md): Sequential writes left holes.
 - [sequential-stop](bug-sequential-stop.md): A pool that was stopped server by server needed the last three to start.
 - [server-impersonation](bug-server-impersonation.md): A holder of a credential could impersonate a server.
+- [server-mtu-fault](bug-server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
 - [server-removal](bug-server-removal.md): Accepted changes of the pool map ended a quorum or a tolerance.
 - [shared-attribute-list](bug-shared-attribute-list.md): A list attribute was shared with the reader's cache.
 - [shared-dask-keys](bug-shared-dask-keys.md): Different datasets shared their Dask tasks.
@@ -345,12 +347,11 @@ Models found these, as testers or by reading.
 - [split-after-recovery](bug-split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
 - [stale-file-reads](bug-stale-file-reads.md): File reads missed acknowledged writes.
 - [stale-handle-starvation](bug-stale-handle-starvation.md): Deletions of other arrays starved a long write.
+- [stale-quota-usage](bug-stale-quota-usage.md): A quota refused a write that fitted after a small deletion.
 - [status-tolerance](bug-status-tolerance.md): `status` tolerated more failures than the pool did.
 - [suspended-put](bug-suspended-put.md): A suspended put was taken for a dead one.
 - [suspension-refuses-reads](bug-suspension-refuses-reads.md): A stall of writes made data unreadable.
 - [swapped-disks-without-replicas](bug-swapped-disks-without-replicas.md): An upgrade adopted another server's disk that had no index replica.
-- [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stores index replicas on a foreign disk before it refuses it.
-- [rebuilt-server-refuses-own-disk](bug-rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
 - [two-wrong-clocks](bug-two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unallocated-reserve](bug-unallocated-reserve.md): A full file system stopped a pool or a start.
 - [unavailable-beginning](bug-unavailable-beginning.md): A beginning that reported no change had fenced the running job.

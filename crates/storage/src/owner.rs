@@ -29,6 +29,15 @@ pub fn write_owner_file(disk: &Disk, superblock: &Superblock) -> Result<()> {
     }
 }
 
+fn is_expected_owner(owner: &DirectoryOwner, options: &TargetOptions) -> bool {
+    options.server_address.as_ref().is_none_or(|address| *address == owner.address)
+}
+
+/// Returns whether one of `records` names this server, whatever its identity.
+pub fn has_expected_owner(records: &[Superblock], options: &TargetOptions) -> bool {
+    records.iter().flat_map(|record| &record.owner).any(|owner| is_expected_owner(owner, options))
+}
+
 /// Returns the owner of the directory with `identity`, given the contents of both files, and refuses another server.
 ///
 /// A record is a misplaced file if it names another server and either has another identity, or the other record names this server.
@@ -37,11 +46,9 @@ pub fn verify_owner(
     identity: Identity,
     options: &TargetOptions,
 ) -> Result<Option<DirectoryOwner>> {
-    let is_expected =
-        |owner: &&DirectoryOwner| options.server_address.as_ref().is_none_or(|address| *address == owner.address);
     let mut owners = records.iter().filter(|record| record.identity == identity).flat_map(|record| &record.owner);
-    if records.iter().flat_map(|record| &record.owner).any(|owner| is_expected(&owner)) {
-        return Ok(owners.find(is_expected).cloned());
+    if has_expected_owner(records, options) {
+        return Ok(owners.find(|owner| is_expected_owner(owner, options)).cloned());
     }
     let Some((owner, address)) = owners.next().zip(options.server_address.as_ref()) else { return Ok(None) };
     Err(Error::InvalidArgument(format!(

@@ -24,7 +24,7 @@ use crate::fragment_page::StoredCopy;
 use crate::inventory::Inventory;
 use crate::log::{RecoveredLog, write_summary};
 use crate::options::TargetOptions;
-use crate::owner::{read_owner_file, verify_owner};
+use crate::owner::{has_expected_owner, read_owner_file, verify_owner};
 use crate::reader::{READ_BYTES_MAX, Reader};
 use crate::scan::{SegmentScan, scan_segment};
 use crate::segments::{FreeSegment, Location, SegmentPin};
@@ -45,6 +45,8 @@ pub struct Recovered {
     pub replicas: Vec<RecoveredReplica>,
     /// Whether the directory had no file of another directory.
     pub was_consistent: bool,
+    /// Whether a file named this server, even if the segments had another identity.
+    pub was_server_named: bool,
 }
 
 /// A segment file with a valid header.
@@ -227,7 +229,8 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         last_segment,
         next_slot: listing.segments.iter().map(|&(slot, _)| slot.saturating_add(1)).max().unwrap_or(0),
     };
-    Ok(Recovered { inventory, log, states, replicas, was_consistent })
+    let was_server_named = has_expected_owner(&owner_records, options);
+    Ok(Recovered { inventory, log, states, replicas, was_consistent, was_server_named })
 }
 
 struct Recovery<'a> {

@@ -48,6 +48,7 @@ pub struct Target {
     pub(crate) shared: Arc<Shared>,
     directory_id: u64,
     was_consistent: bool,
+    was_server_named: bool,
     pub(crate) includes_detached_fragments: bool,
     read_budget: Arc<Semaphore>,
     _writer: Arc<WriterHandle>,
@@ -110,6 +111,7 @@ impl Target {
             read_budget: Arc::new(Semaphore::new(QUEUED_READ_COUNT_MAX)),
             directory_id,
             was_consistent: recovered.was_consistent,
+            was_server_named: recovered.was_server_named,
             includes_detached_fragments: false,
             shared,
         };
@@ -460,6 +462,11 @@ impl Target {
     /// Returns whether all intact files had the directory's id when the target was opened.
     pub fn was_directory_consistent(&self) -> bool {
         self.was_consistent
+    }
+
+    /// Returns whether a file named this server when the target was opened. With misplaced segments, it then still has no owner.
+    pub fn was_server_named(&self) -> bool {
+        self.was_server_named
     }
 
     /// Returns the space and I/O counters. `available_bytes` is what client fragments may still use.

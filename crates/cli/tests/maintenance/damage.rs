@@ -58,6 +58,19 @@ async fn a_scrub_repairs_every_file_of_two_running_servers() {
 }
 
 #[tokio::test]
+async fn server_repairs_its_directory_whose_only_segments_are_misplaced() {
+    let (test, victims) = start_with_victims().await;
+    victims.iter().for_each(|&victim| test.cluster.kill_server(victim).unwrap());
+    let [first, second] = victims.map(|victim| find_files(&test, victim, "owner").remove(1));
+    swap_files(first.parent().unwrap(), second.parent().unwrap());
+    swap_files(&first, &second);
+    [first, second].iter().for_each(|owner| std::fs::remove_file(owner.with_file_name("superblock")).unwrap());
+    test.start_servers();
+    test.settle_and_audit().await;
+    verify_repair(&test, victims).await;
+}
+
+#[tokio::test]
 async fn two_servers_start_with_swapped_files_and_repair_them() {
     let (test, victims) = start_with_victims().await;
     victims.iter().for_each(|&victim| test.cluster.kill_server(victim).unwrap());

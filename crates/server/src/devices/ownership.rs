@@ -59,7 +59,8 @@ impl Ownership {
                 None if replicas.is_empty() && target.get_status().fragment_count == 0 => continue,
                 None => {
                     let servers = find_common_servers(replicas);
-                    if identity.is_none() && servers.len() != 1 && target.get_status().fragment_count > 0 {
+                    let is_identified = identity.is_some() || servers.len() == 1 || target.was_server_named();
+                    if !is_identified && target.get_status().fragment_count > 0 {
                         unverified_indexes.push(index);
                     }
                     possible_owners.push((directory.clone(), servers));
