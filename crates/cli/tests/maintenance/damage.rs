@@ -67,6 +67,7 @@ async fn server_repairs_its_directory_whose_only_segments_are_misplaced() {
     [first, second].iter().for_each(|owner| std::fs::remove_file(owner.with_file_name("superblock")).unwrap());
     test.start_servers();
     test.settle_and_audit().await;
+    assert!(victims.iter().all(|&victim| test.cluster.find_pid(victim).unwrap().is_some()));
     verify_repair(&test, victims).await;
 }
 
