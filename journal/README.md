@@ -318,7 +318,7 @@ Models found these, as testers or by reading.
 - [replaced-data-directory](bug-replaced-data-directory.md): Writes went to a data directory that had been replaced.
 - [replaced-log-file](bug-replaced-log-file.md): Writes went to a file that had been replaced.
 - [replacement-results](bug-replacement-results.md): Wrong results of replacements and creations.
-- [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stores index replicas on a foreign disk before it refuses it.
+- [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stored index replicas on a foreign disk before it refused it.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.

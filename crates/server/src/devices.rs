@@ -144,7 +144,8 @@ impl Devices {
         let ownership =
             Ownership::verify_devices(&devices, &replicas, config.get_advertised_address(), &create_node_options)?;
         let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;
-        let (replicas, replica_moves) = replicas::distribute_replicas(&devices, replicas);
+        let (replicas, replica_moves) =
+            replicas::distribute_replicas(&devices, replicas, &ownership.unverified_indexes);
         Ok(RecoveredDevices { devices, replicas, replica_moves, pool_device_index, ownership })
     }
 

@@ -28,7 +28,7 @@ pub(crate) struct Ownership {
     /// For each directory that names no owner, the servers that all of its index replicas name.
     possible_owners: Vec<(PathBuf, BTreeSet<ServerId>)>,
     /// The open devices with fragments whose owner neither a file nor their index replicas identify.
-    unverified_indexes: Vec<usize>,
+    pub(super) unverified_indexes: Vec<usize>,
 }
 
 impl Ownership {

@@ -3,6 +3,9 @@
 //! A replica is removed from its source only once it is durable on its destination, so an interruption leaves two copies
 //! and the next start keeps the more advanced one. The replicas of a returning device join those that replaced them, and
 //! the group protocol removes whichever are obsolete.
+//!
+//! An unverified device may be another server's. Its replicas are copied to a verified device if one has room, and the
+//! originals stay unchanged until the verification has succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,6 +44,7 @@ impl ReplicaMoves {
 pub(super) fn distribute_replicas(
     devices: &Devices,
     recovered: Vec<Vec<RecoveredReplica>>,
+    unverified_indexes: &[usize],
 ) -> (Vec<Vec<RecoveredReplica>>, ReplicaMoves) {
     let (mut additions, mut removals) = (vec![Writes::new(); recovered.len()], vec![Writes::new(); recovered.len()]);
     let mut copies_by_key = BTreeMap::<ReplicaKey, (Vec<usize>, Vec<RecoveredReplica>)>::new();
@@ -57,13 +61,16 @@ pub(super) fn distribute_replicas(
         hosted[host_index].push(copies.swap_remove(newest_index));
         locations[host_index].push((device_indexes[newest_index], device_indexes));
     }
+    let mut added_bytes = vec![0; additions.len()];
     for (host_index, (replicas, locations)) in hosted.iter().zip(locations).enumerate() {
         let mut bytes_by_device = vec![0; additions.len()];
         for (replica, (source_index, _)) in replicas.iter().zip(&locations) {
             let record_bytes: usize = replica.records.iter().map(|record| record.len()).sum();
             bytes_by_device[*source_index] += (replica.checkpoint.len() + record_bytes) as u64;
         }
-        let log_index = choose_initial_log_index(devices, host_index, &bytes_by_device);
+        let log_index =
+            choose_initial_log_index(devices, host_index, &bytes_by_device, &added_bytes, unverified_indexes);
+        added_bytes[log_index] += bytes_by_device.iter().sum::<u64>() - bytes_by_device[log_index];
         devices.selector.initial_log_indexes[host_index].store(log_index, Ordering::Relaxed);
         for (RecoveredReplica { key, checkpoint, records, .. }, (source_index, device_indexes)) in
             replicas.iter().zip(locations)
@@ -73,7 +80,11 @@ pub(super) fn distribute_replicas(
                 additions[log_index].extend(records.iter().map(|record| (*key, ReplicaWrite::Append(record.clone()))));
             }
             for device_index in device_indexes.into_iter().filter(|&device_index| device_index != log_index) {
-                removals[device_index].push((*key, ReplicaWrite::Remove));
+                if unverified_indexes.contains(&device_index) {
+                    devices.selector.initial_retained_copies.lock()[host_index].push((device_index, *key));
+                } else {
+                    removals[device_index].push((*key, ReplicaWrite::Remove));
+                }
             }
         }
     }
@@ -81,14 +92,22 @@ pub(super) fn distribute_replicas(
 }
 
 /// Returns the first active device from `home_index` on that has room for a host's replicas, or else the one that has
-/// most of them. `bytes_by_device` is their size on each open device.
-fn choose_initial_log_index(devices: &Devices, home_index: usize, bytes_by_device: &[u64]) -> usize {
+/// most of them. Among equals, it prefers a verified one. `bytes_by_device` is their size on each open device, and
+/// `added_bytes` is what the moves of other hosts add to each.
+fn choose_initial_log_index(
+    devices: &Devices,
+    home_index: usize,
+    bytes_by_device: &[u64],
+    added_bytes: &[u64],
+    unverified_indexes: &[usize],
+) -> usize {
     let total_bytes: u64 = bytes_by_device.iter().sum();
-    let count_excess_bytes = |&index: &usize| {
+    let count_excess_bytes = |index: usize| {
         let missing_bytes = total_bytes - bytes_by_device[index];
-        if devices.selector.has_log_space(index, missing_bytes) { 0 } else { missing_bytes }
+        if devices.selector.has_log_space(index, added_bytes[index] + missing_bytes) { 0 } else { missing_bytes }
     };
-    (home_index..devices.active.len()).chain(0..home_index).min_by_key(count_excess_bytes).unwrap_or(home_index)
+    let get_rank = |index: &usize| (count_excess_bytes(*index), unverified_indexes.contains(index));
+    (home_index..devices.active.len()).chain(0..home_index).min_by_key(get_rank).unwrap_or(home_index)
 }
 
 /// Returns false if a device goes out of service first. One that is full does so like one that hangs.
@@ -114,18 +133,22 @@ pub(crate) struct ReplicaStore {
     keys: BTreeSet<ReplicaKey>,
     /// The copies that moves have left behind, with the index of their device.
     superseded_copies: BTreeSet<(usize, ReplicaKey)>,
+    /// The copies on unverified devices. They become superseded once their device has an owner.
+    retained_copies: Vec<(usize, ReplicaKey)>,
     move_count: u64,
 }
 
 impl ReplicaStore {
     pub(crate) fn new(selector: Arc<TargetSelector>, home_index: usize, recovered: &[DecodedReplica]) -> Self {
         let keys = recovered.iter().map(|replica| replica.key).collect();
+        let retained_copies = std::mem::take(&mut selector.initial_retained_copies.lock()[home_index]);
         Self {
             current_index: selector.initial_log_indexes[home_index].load(Ordering::Relaxed),
             selector,
             home_index,
             keys,
             superseded_copies: BTreeSet::new(),
+            retained_copies,
             move_count: 0,
         }
     }
@@ -150,7 +173,8 @@ impl ReplicaStore {
     }
 
     /// Switches to a more suitable device if there is one, and returns the id of that move. The caller must write all
-    /// replicas next, and call [`Self::finish_move`] once they are durable.
+    /// replicas next, and call [`Self::finish_move`] once they are durable. A move may also keep the device, and only
+    /// supersede retained copies.
     pub(crate) fn begin_move(&mut self) -> Option<u64> {
         let old_index = self.current_index;
         let target = &self.selector.get_targets()[old_index];
@@ -159,8 +183,15 @@ impl ReplicaStore {
             return None;
         }
         self.current_index = self.selector.choose_log_index(self.home_index, old_index);
-        (self.current_index != old_index).then(|| {
+        let is_device_changed = self.current_index != old_index;
+        if is_device_changed {
             self.superseded_copies.extend(std::mem::take(&mut self.keys).into_iter().map(|key| (old_index, key)));
+        }
+        let targets = self.selector.get_targets();
+        let verified_copies =
+            Vec::from_iter(self.retained_copies.extract_if(.., |(index, _)| targets[*index].get_owner().is_some()));
+        (is_device_changed || !verified_copies.is_empty()).then(|| {
+            self.superseded_copies.extend(verified_copies);
             self.move_count += 1;
             self.move_count
         })

@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use epochstore_placement::locate_target;
-use epochstore_protocol::{FragmentId, StripeId, StripeScope};
+use epochstore_protocol::{FragmentId, ReplicaKey, StripeId, StripeScope};
 use epochstore_storage::{Access, STORED_FRAGMENT_BYTES_MAX, Target};
 use foldhash::quality::FixedState;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::watch;
 
@@ -34,6 +35,8 @@ pub(crate) struct TargetSelector {
     conditions: watch::Sender<Vec<DeviceCondition>>,
     /// The target on which the start has left the index replicas of each group host.
     pub(super) initial_log_indexes: Vec<AtomicUsize>,
+    /// For each group host, the copies of its replicas that the start has kept on unverified targets, with their index.
+    pub(super) initial_retained_copies: Mutex<Vec<Vec<(usize, ReplicaKey)>>>,
     start_time: Instant,
     /// Milliseconds after `start_time`.
     weight_deadline: AtomicU64,
@@ -47,6 +50,7 @@ impl TargetSelector {
             preferences: targets.iter().map(|_| (WritePreference::Preferred as u8).into()).collect(),
             conditions: watch::Sender::new(vec![DeviceCondition::default(); targets.len()]),
             initial_log_indexes: (0..active.len()).map(AtomicUsize::new).collect(),
+            initial_retained_copies: Mutex::new(vec![Vec::new(); active.len()]),
             targets,
             start_time: Instant::now(),
             weight_deadline: 0.into(),
@@ -87,7 +91,8 @@ impl TargetSelector {
             let is_current = index == current_index;
             let has_room =
                 if is_current { current.full_target_count == 0 } else { self.has_log_space(index, current.log_bytes) };
-            Reverse((conditions[index].get_preference(), has_room, has_room || is_current))
+            let condition = &conditions[index];
+            Reverse((condition.get_preference(), has_room, has_room || is_current, !condition.is_unverified))
         };
         usable.min_by_key(get_rank).unwrap_or(current_index)
     }
