@@ -14,6 +14,7 @@ removed only once it has its owner. The hosts then return to their home devices.
 **Rejected.** Leaving a host on the unverified device that has its replicas: the next configuration creates a new replica there.
 
 **Cost and limits.** Up to two more writes of those replicas at the upgrade. If no verified device is in service and has room, the server
-uses an unverified one, because verification needs serving groups. The bug remains possible in that case, which has no test.
+uses an unverified one, because verification needs serving groups. The bug remains possible in that case.
 
 **Tests.** The cases `new_replica_on_foreign_disk` and `replicas_move_to_foreign_disk`.
+`foreign_disk_without_pool_files` is expected to fail: a server without the pool service's files adopted the foreign disk. That was not diagnosed.

@@ -7,6 +7,7 @@ Promise: OP11. Kind: an operator's mistake, with no failure of a server or disk.
 """
 
 import os
+import shutil
 import time
 
 from operator_support import IS_CONTROL, ServerProcesses, rotate_directories
@@ -16,7 +17,7 @@ MOVED_INDEXES = [1, 2, 3]
 CONTENTS = "0123456789abcdef" * 2 * MIB
 
 
-def check_behaviour(pool):
+def check_behaviour(pool, moved_indexes=MOVED_INDEXES, removes_pool_files=False):
     servers, indexes = ServerProcesses(pool, os.environ["EPOCHSTORE_FORMAT_3_BINARY"]), range(pool.server_count)
     options = ("--servers", pool.server_count, "--targets", 2, "--groups", 2, "--capacity", "64MiB")
     servers.run_command("cluster", "start", "--dir", pool.directory, *options)
@@ -25,9 +26,12 @@ def check_behaviour(pool):
     # A server stores a new pool map within 3 s.
     time.sleep(4)
     servers.run_command("cluster", "stop", "--dir", pool.directory)
-    directories = [servers.list_directories(index)[1] for index in MOVED_INDEXES]
+    directories = [servers.list_directories(index)[1] for index in moved_indexes]
     if not IS_CONTROL:
         rotate_directories(directories)
+    if removes_pool_files:
+        for index in moved_indexes:
+            shutil.rmtree(servers.list_directories(index)[0] / "pool")
     servers = ServerProcesses(pool)
     servers.start_servers(indexes)
     for _ in range(20):
