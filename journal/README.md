@@ -247,6 +247,7 @@ Models found these, as testers or by reading.
 - [legacy-punch-replay](bug-legacy-punch-replay.md): The replay of a format 4 log could drop an acknowledged write.
 - [lossy-servers](bug-lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
 - [lowest-python-versions](bug-lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
+- [missing-run-marker](bug-missing-run-marker.md): A start on full file systems hid a later restore.
 - [map-during-file-move](bug-map-during-file-move.md): A start could prefer the pool service's old directory.
 - [mapper-key-patterns](bug-mapper-key-patterns.md): A mapper's missing key was a pattern.
 - [misplaced-segments-refused](bug-misplaced-segments-refused.md): A server refused its directory whose only segment was misplaced.

@@ -16,6 +16,7 @@ use crate::files::{encode_file, get_spare_path, read_records, remove_file, run_i
 use crate::node::Node;
 
 pub(crate) const MARKER_FILE_NAME: &str = "run-marker";
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the marker proves about a node's files at the start of a process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ pub(crate) async fn maintain_marker(node: &Node) -> Result<()> {
     let mut locations = node.directory.location.subscribe();
     loop {
         let store = async {
-            store_marker(node).await;
+            store_marker(&node.directory.get_path()).await;
             std::future::pending().await
         };
         tokio::select! {
@@ -68,12 +69,26 @@ pub(crate) async fn maintain_marker(node: &Node) -> Result<()> {
     }
 }
 
-/// After a failure the directory has no marker, which proves nothing.
-async fn store_marker(node: &Node) {
-    let write = move |path: &Path| write_marker(path).inspect_err(|_| _ = remove_file(path));
-    if let Err(error) = run_in_background(&node.directory.get_path().join(MARKER_FILE_NAME), write).await {
-        tracing::warn!(%error, "cannot store the run marker");
+/// Repeats a failed write until it succeeds, because a server also starts on a full file system.
+async fn store_marker(directory: &Path) {
+    let mut has_failed = false;
+    while let Err(error) = run_in_background(directory, replace_marker).await {
+        if !std::mem::replace(&mut has_failed, true) {
+            tracing::warn!(%error, "cannot store the run marker");
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
+}
+
+/// A failure keeps an original marker, which still reveals a later copy. It removes a copied one, which would make the
+/// next start report another restore.
+fn replace_marker(directory: &Path) -> io::Result<()> {
+    let path = directory.join(MARKER_FILE_NAME);
+    write_marker(&path).inspect_err(|_| {
+        if read_provenance(directory) == FileProvenance::Copied {
+            _ = remove_file(&path);
+        }
+    })
 }
 
 /// The file is always a new one, so that an earlier marker that is restored in place does not match it.
@@ -85,4 +100,32 @@ fn write_marker(path: &Path) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(&new_path, path)?;
     sync_parent(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_write_keeps_only_an_original_marker_and_is_repeated() {
+        for is_copied in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join(MARKER_FILE_NAME);
+            write_marker(&path).unwrap();
+            if is_copied {
+                fs::write(&path, encode_file(&RunMarker { file: FileIdentity::Inode(0) })).unwrap();
+            }
+            // A directory at the spare path fails every write.
+            fs::create_dir(get_spare_path(&path)).unwrap();
+            let mut store = std::pin::pin!(store_marker(directory.path()));
+            assert!(timeout(RETRY_INTERVAL * 5 / 2, &mut store).await.is_err());
+            assert_eq!(path.exists(), !is_copied);
+            fs::remove_dir(get_spare_path(&path)).unwrap();
+            store.await;
+            assert!(path.exists());
+            assert_eq!(read_provenance(directory.path()), FileProvenance::Unknown);
+        }
+    }
 }
