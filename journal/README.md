@@ -162,6 +162,7 @@ Models found these, as testers or by reading.
 
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
 - [accepted-loss-chooses-superseded-log](bug-accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
+- [accepted-loss-keeps-snapshots](bug-accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
 - [added-disk-leaves-writes-refused](bug-added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
 - [adjacent-drains-stop-writes](bug-adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
 - [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.

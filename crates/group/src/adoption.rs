@@ -11,7 +11,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochstore_protocol::{ContainerRecord, Epoch, GroupConfiguration, GroupId, ServerId, ServerInstance};
+use epochstore_protocol::{
+    ContainerRecord, Epoch, GroupConfiguration, GroupId, LogPositionReport, ServerId, ServerInstance,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -112,12 +114,14 @@ impl Adoption {
         if self.reported_position.is_none() {
             context.pool.request_log_position(self.group);
         }
-        if self.reported_position.is_none_or(|reported_position| position < reported_position) {
+        let is_loss_accepted = self.reported_position == Some(LogPosition(LogPositionReport::FORGOTTEN_POSITION));
+        if !is_loss_accepted && self.reported_position.is_none_or(|reported_position| position < reported_position) {
             self.candidate_position = Some(position);
             return None;
         }
         // With every log present there is nothing to wait for, so an ordinary restart does not fetch the snapshots.
-        if logs.len() == predecessor.replicas.len() {
+        // After an accepted loss, all logs may lack the writes of a snapshot.
+        if !is_loss_accepted && logs.len() == predecessor.replicas.len() {
             return Some(Sources { replicas, required_epoch: Epoch::ZERO });
         }
         let last_epoch = longer_witness.map_or(Some(end.last_epoch), |(_, witness_end)| {

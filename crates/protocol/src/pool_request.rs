@@ -69,6 +69,11 @@ pub struct LogPositionReport {
     pub log_position: u64,
 }
 
+impl LogPositionReport {
+    /// A group's position in `LogPositions` from an accepted loss until its next report.
+    pub const FORGOTTEN_POSITION: u64 = u64::MAX;
+}
+
 /// What a stored index replica proves about the pool service's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSummary {

@@ -304,6 +304,24 @@ fn two_old_disks_do_not_replace_a_recorded_snapshot_until_it_is_deleted() {
 }
 
 #[test]
+fn an_accepted_loss_does_not_serve_a_snapshot_whose_writes_are_lost() {
+    let mut cluster = Cluster::start(1);
+    let (old_disks, version) = lose_power_after_two_writes(&mut cluster);
+    let (container, name, epoch) = (CONTAINER, "step-2".to_owned(), version.0);
+    let record = PoolRequest::RecordSnapshot { token: 1, container, name: name.clone(), epoch, lifetime: None };
+    cluster.call_pool(&record).unwrap();
+    cluster.update_pool(|pool, _| pool.forget_log_positions());
+    for server in cluster.get_replicas(FIRST) {
+        cluster.get_server(server).disk = old_disks[server.0 as usize].clone();
+    }
+    cluster.start_servers(&cluster.list_servers());
+    let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
+    assert!(error.contains(r#"snapshot "step-2" of container "test""#), "{error}");
+    cluster.call_pool(&PoolRequest::DeleteSnapshot { token: 2, container, name, is_expiring_only: false }).unwrap();
+    assert_eq!(cluster.read(FIRST, LATEST).unwrap().unwrap().1, 1);
+}
+
+#[test]
 fn old_disks_do_not_replace_a_reported_log() {
     for old_count in [2, 4] {
         let mut cluster = Cluster::start(1);

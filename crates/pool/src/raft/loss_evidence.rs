@@ -140,9 +140,20 @@ fn choose_configuration(
         // A minority may have got new disks, and then the log of a wrong guess.
         members.iter().filter(|member| has_only_successor(member.server)).count() >= holders[id].len()
     };
+    // A single log is never adopted. If two other members hold only a predecessor, a restore has missed its server.
+    let is_rolled_back = |GroupConfiguration { id, replicas: members }: &GroupConfiguration| {
+        let count_members = |servers: &BTreeSet<ServerId>| {
+            servers
+                .difference(&holders[id])
+                .filter(|&&server| members.iter().any(|member| member.server == server))
+                .count()
+        };
+        !is_adoptable(*id) && holders.range(..*id).any(|(_, servers)| count_members(servers) > 1)
+    };
     let chosen = replicas.iter().map(|(_, replica)| replica).max_by_key(|replica| {
         let id = replica.configuration.id;
-        (id >= recorded_id, !is_superseded(&replica.configuration), replica.log_position, is_adoptable(id), id)
+        let is_obsolete = is_superseded(&replica.configuration) || is_rolled_back(&replica.configuration);
+        (id >= recorded_id, !is_obsolete, replica.log_position, is_adoptable(id), id)
     });
     chosen.map(|replica| replica.configuration.clone())
 }
@@ -158,6 +169,16 @@ mod tests {
     fn make_configuration(attempt: u32, members: Range<u32>) -> GroupConfiguration {
         let replicas = members.map(|index| ServerInstance { server: ServerId(index), incarnation: Incarnation(1) });
         GroupConfiguration { id: ConfigurationId { map_version: MapVersion(1), attempt }, replicas: replicas.collect() }
+    }
+
+    #[test]
+    fn the_single_log_of_a_server_that_a_restore_missed_is_not_chosen() {
+        let [restored, missed] = [(1, 50), (2, 90)].map(|(attempt, log_position)| {
+            let configuration = make_configuration(attempt, 0..4);
+            ReplicaSummary { group: GroupId(0), configuration, log_position, last_container: ContainerId(1) }
+        });
+        let replicas = [0, 1, 2, 3].map(|index| (ServerId(index), if index == 0 { &missed } else { &restored }));
+        assert_eq!(choose_configuration(restored.configuration.id, &replicas).unwrap().id.attempt, 1);
     }
 
     #[test]

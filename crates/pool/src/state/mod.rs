@@ -184,9 +184,14 @@ impl PoolState {
         self.containers.get_catalog_mut().mark_voters(servers, is_lagging);
     }
 
+    fn mark_log_positions_forgotten(&mut self) {
+        let groups = (0..=u16::MAX).take(self.configurations.len()).map(GroupId);
+        self.log_positions = groups.map(|group| (group, LogPositionReport::FORGOTTEN_POSITION)).collect();
+    }
+
     /// Lets each group adopt a log that is shorter than it has reported. The new map makes serving leaders report again.
-    pub(crate) fn forget_log_positions(&mut self) {
-        self.log_positions.clear();
+    pub fn forget_log_positions(&mut self) {
+        self.mark_log_positions_forgotten();
         if let Some(servers) = &mut self.servers {
             servers.advance_version();
             // A shorter log can name former holders.
@@ -292,7 +297,9 @@ impl PoolState {
     fn record_log_position(&mut self, report: &LogPositionReport) {
         if self.get_configuration(report.group).is_ok_and(|recorded| recorded.id == report.configuration) {
             let position = self.log_positions.entry(report.group).or_default();
-            *position = report.log_position.max(*position);
+            if *position < report.log_position || *position == LogPositionReport::FORGOTTEN_POSITION {
+                *position = report.log_position;
+            }
         }
     }
 

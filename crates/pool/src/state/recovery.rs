@@ -35,7 +35,7 @@ impl PoolState {
         if let Some((reconstruction, servers)) = reconstruction.zip(self.servers.as_mut()) {
             servers.replace_map(&reconstruction.map);
             self.containers.get_catalog_mut().forget_history(reconstruction.last_container);
-            self.log_positions.clear();
+            self.mark_log_positions_forgotten();
             for (group, configuration) in reconstruction.configurations {
                 if let Some(recorded) = self.configurations.get_mut(usize::from(group.0)) {
                     *recorded = configuration;
