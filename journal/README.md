@@ -370,15 +370,19 @@ Models found these, as testers or by reading.
 - [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
 - [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.
 - [wrong-server](bug-wrong-server.md): Another process answered in a server's place.
+- [xarray-assignments-starved-append](bug-xarray-assignments-starved-append.md): Assignments starved an xarray append.
 - [xarray-character-variable](bug-xarray-character-variable.md): A run with an `S1` variable may not open in xarray (open).
 - [xarray-copies-share-lease](bug-xarray-copies-share-lease.md): Unpickled xarray datasets can lose their lease.
 - [xarray-failed-append](bug-xarray-failed-append.md): A failed xarray append left records of fill values.
 - [xarray-leases](bug-xarray-leases.md): Retention deleted the checkpoints of open datasets.
 - [xarray-masked-as-nan](bug-xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
+- [xarray-revert-misaligned-variables](bug-xarray-revert-misaligned-variables.md): A reverted xarray append misaligned a new variable.
 - [xarray-vectorized-point](bug-xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
 - [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
+- [zarr-deletion-removed-restored-chunks](bug-zarr-deletion-removed-restored-chunks.md): An unfinished Zarr deletion removed the chunks of a restored array.
 - [zarr-deletion-without-space](bug-zarr-deletion-without-space.md): Zarr could not free space in a full pool.
 - [zarr-hierarchy-creation](bug-zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
+- [zarr-hierarchy-overwrite](bug-zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.
 - [zarr-multi-key-updates](bug-zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.
 - [zarr-on-mount](bug-zarr-on-mount.md): Zarr on a mount loses concurrent writes to one chunk (open).
 - [zarr-prefix-listing](bug-zarr-prefix-listing.md): A Zarr array's size included other arrays.

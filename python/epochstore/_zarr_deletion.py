@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import json
 import posixpath
 from collections.abc import Iterator
 
@@ -24,7 +25,8 @@ from epochstore._zarr_updates import ConditionalStore, Conditions, Updates
 from epochstore.errors import Error, NoSpaceError, OutcomeUnknownError
 
 _ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")
-_DOCUMENT_NAMES = (*_ARRAY_DOCUMENT_NAMES, ".zgroup", ".zattrs", ".zmetadata")
+_NODE_DOCUMENT_NAMES = (*_ARRAY_DOCUMENT_NAMES, ".zgroup")
+_DOCUMENT_NAMES = (*_NODE_DOCUMENT_NAMES, ".zattrs", ".zmetadata")
 
 
 async def delete_directory(store: ConditionalStore, path: str) -> None:
@@ -107,13 +109,52 @@ async def _remove_garbage(store: ConditionalStore, path: str) -> None:
 
 async def _remove_older_keys(store: ConditionalStore, path: str, epoch_max: int, conditions: Conditions) -> None:
     def remove_keys(keys: list[str]) -> None:
-        for batch in _split_keys(keys):
+        for batch in _split_keys(_exclude_restored_keys(store, epoch_max, keys)):
             epochs = zip(batch, store._read_epochs(batch), strict=True)
             garbage: Conditions = {key: epoch for key, epoch in epochs if epoch is not None and epoch <= epoch_max}
             if garbage := _exclude_moved_keys(store, path, epoch_max, garbage):
                 store._commit_blobs(conditions | garbage, _build_removals([*garbage]))
 
     await asyncio.to_thread(remove_keys, await _list_keys(store, path))
+
+
+def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[str]) -> list[str]:
+    """Omit the keys of each node whose document, or that of an ancestor, is newer than `epoch_max`.
+
+    Creating a node finishes the deletion first, so such a document is from a file copy, which may skip existing files.
+    """
+
+    def list_directories(key: str) -> list[str]:
+        return ["", *(key[:index] for index, character in enumerate(key) if character == "/")]
+
+    documents = [key for key in keys if posixpath.basename(key) in _NODE_DOCUMENT_NAMES]
+    restored_paths = {
+        posixpath.dirname(key)
+        for batch in _split_keys(documents)
+        for key, epoch in zip(batch, store._read_epochs(batch), strict=True)
+        if epoch is not None and epoch > epoch_max
+    }
+    if not restored_paths:
+        return keys
+    documents = [key for key in documents if not restored_paths.isdisjoint(list_directories(key))]
+    node_paths = {*map(posixpath.dirname, documents)}
+    array_paths = {posixpath.dirname(key) for key in documents if _is_array_document(store, key)}
+    return [
+        key
+        for key in keys
+        if posixpath.dirname(key) not in node_paths and array_paths.isdisjoint(list_directories(key))
+    ]
+
+
+def _is_array_document(store: ConditionalStore, key: str) -> bool:
+    if posixpath.basename(key) not in _ARRAY_DOCUMENT_NAMES or (blob := store._read_blob(key, 0, None)) is None:
+        return False
+    try:
+        document = json.loads(blob.data)
+    except ValueError:
+        # The copy of the document may be in progress.
+        return True
+    return not (isinstance(document, dict) and document.get("node_type") == "group")
 
 
 def _exclude_moved_keys(store: ConditionalStore, path: str, epoch_max: int, keys: Conditions) -> Conditions:

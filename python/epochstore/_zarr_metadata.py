@@ -21,6 +21,7 @@ import numpy as np
 import zarr.api.asynchronous
 import zarr.core.array
 import zarr.core.group
+import zarr.core.sync_group
 from zarr import AsyncArray, AsyncGroup, Group
 from zarr.core.attributes import Attributes
 from zarr.core.buffer import default_buffer_prototype
@@ -223,7 +224,9 @@ async def resize_arrays(
     shrinks = [resize for resize in resizes if any(np.less(resize.shape, resize.array.shape))]
 
     async def apply_change(transaction: Transaction, deleted_chunk_count: int = 0) -> None:
-        arrays, outer_shapes = [], {}
+        arrays, outer_shapes, attempt_index = [], {}, next(attempt_indexes)
+        # Assignments ignore the markers, so those to a partial chunk could starve the append.
+        transaction.flushes_conditional_updates = bool(regions) and attempt_index >= _OPTIMISTIC_ATTEMPT_COUNT
         # The caller may have computed the new shape from the handle's, so a stale one would truncate an append.
         for array, shape, deletes_chunks in resizes:
             if deletes_chunks and not any(np.greater(shape, array.shape)):
@@ -233,7 +236,7 @@ async def resize_arrays(
             else:
                 arrays.append(await _prepare_resize(transaction, array, checks_shape=True))
         if regions:
-            await _write_appended_regions(transaction, regions, next(attempt_indexes))
+            await _write_appended_regions(transaction, regions, attempt_index)
         for stored, resize in zip(arrays, resizes, strict=True):
             await stored._save_metadata(stored.metadata.update_shape(resize.shape))
         for array, shape, deletes_chunks in shrinks:
@@ -433,6 +436,20 @@ async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_p
         await node.update_attributes(node.metadata.attributes)
 
 
+async def _create_hierarchy(
+    original: Method, *, store: Any, nodes: dict[str, Any], overwrite: bool = False
+) -> AsyncIterator[tuple[str, Node]]:
+    """Zarr's version overwrites the document of an array at an implicit group's path, which `_create_nodes` refuses."""
+    if overwrite and is_conditional(store):
+        for path, metadata in zarr.core.group._parse_hierarchy_dict(data=nodes).items():
+            if isinstance(metadata, zarr.core.group.ImplicitGroupMarker):
+                with contextlib.suppress(FileNotFoundError):
+                    if isinstance(await zarr.core.group.get_node(store, path, metadata.zarr_format), AsyncArray):
+                        await store.delete_dir(path)
+    async for item in original(store=store, nodes=nodes, overwrite=overwrite):
+        yield item
+
+
 async def _create_nodes(original: Method, *, store: Any, nodes: dict[str, Any]) -> AsyncIterator[tuple[str, Node]]:
     """Zarr's version, which `create_hierarchy` calls, bypasses the method `_save_metadata`."""
 
@@ -526,6 +543,9 @@ _wrap_node_method(Group, "update_attributes_async", _replace_group_attributes)
 _wrap_node_method(zarr.core.array, "_shards_initialized", _list_stored_shards)
 wrap_method(zarr.api.asynchronous, "open_array", _open_or_create_array)
 wrap_method(zarr.core.group, "create_nodes", _create_nodes)
+wrap_method(zarr.core.group, "create_hierarchy", _create_hierarchy)
+wrap_method(zarr.api.asynchronous, "create_hierarchy", _create_hierarchy)
+wrap_method(zarr.core.sync_group, "create_hierarchy_async", _create_hierarchy)
 wrap_method(AsyncGroup, "require_array", _open_or_create_array)
 _wrap_node_method(AsyncArray, "resize", _resize_array)
 _wrap_node_method(AsyncArray, "append", _append_values)

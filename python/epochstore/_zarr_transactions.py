@@ -68,6 +68,8 @@ class Transaction:
         self.commit_epoch = 0
         # If set, the updates are invisible to readers. They may then be committed early, together with this marker.
         self.marker: Updates | None = None
+        # If set, an update under `marker` that has a condition is not buffered, which shortens its conflict window.
+        self.flushes_conditional_updates = False
         self.deleted_directories: list[str] = []
         self.exit_stack = contextlib.AsyncExitStack()
         # Closed by each commit, and at the end.
@@ -81,6 +83,7 @@ class Transaction:
             self.updates[key] = value
             self._size.add_update(key, 0 if value is None else value.nbytes)
             is_due = self._size.is_full() or time.monotonic() > self._commit_time + _BUFFER_SECONDS_MAX
+            is_due |= self.flushes_conditional_updates and key in self.conditions
             if is_due and self.marker is not None:
                 self.commit_updates()
 

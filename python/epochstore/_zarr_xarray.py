@@ -15,6 +15,7 @@ from typing import Any
 
 import zarr
 from xarray.backends.common import ArrayWriter
+from xarray.backends.zarr import DIMENSION_KEY
 from xarray.backends.zarr import ZarrStore as XarrayStore
 from xarray.namedarray.pycompat import is_chunked_array
 from zarr.core.sync import sync
@@ -23,7 +24,7 @@ from epochstore._zarr_calls import set_context
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_metadata import AppendedRegion, Resize, current_append_epoch, deferred_resizes, resize_arrays
 from epochstore._zarr_shapes import copy_with_shape
-from epochstore._zarr_transactions import retry_conflicts
+from epochstore._zarr_transactions import StaleHandleError, retry_conflicts
 from epochstore._zarr_updates import is_conditional
 
 
@@ -61,8 +62,19 @@ def _set_variables(
         writes: list[tuple[Any, ...]] = []
         with set_context(deferred_resizes, resizes):
             set_variables(SimpleNamespace(add=lambda *write: writes.append(write)))
+        if resized_paths := {resize.array.path for resize in resizes}:
+            for variable, (_, target, _) in zip(variables.values(), writes, strict=True):
+                if store._append_dim in variable.dims and target.path not in resized_paths:
+                    resizes.append(_defer_initial_length(target, variable.dims.index(store._append_dim)))
         _append_records(store, writer, resizes, writes)
     _update_unused_consolidation(store)
+
+
+def _defer_initial_length(target: Any, axis: int) -> Resize:
+    """Shrink an array that the append has created to length 0, and return the resize that restores its shape."""
+    array, empty_shape = target._async_array, (*target.shape[:axis], 0, *target.shape[axis + 1 :])
+    sync(resize_arrays([Resize(array, empty_shape, deletes_chunks=False)]))
+    return Resize(copy_with_shape(array, empty_shape), array.shape, deletes_chunks=True)
 
 
 def _append_records(store: Any, writer: Any, resizes: list[Resize], writes: list[tuple[Any, ...]]) -> None:
@@ -77,10 +89,18 @@ def _append_records(store: Any, writer: Any, resizes: list[Resize], writes: list
         target.append_epoch = epoch
         writer.add(source, target, region)
     if epoch is not None:
-        writer.targets = _RevertibleTargets(writer.targets, functools.partial(_revert_append, store, resizes, epoch))
+        known_names = {*store.array_keys(), *(target.basename for _, target, _ in writes)}
+        revert_append = functools.partial(_revert_append, store, resizes, epoch, known_names)
+        writer.targets = _RevertibleTargets(writer.targets, revert_append)
 
 
-def _revert_append(store: Any, resizes: list[Resize], epoch: int) -> None:
+def _revert_append(store: Any, resizes: list[Resize], epoch: int, known_names: set[str]) -> None:
+    group = store.zarr_group
+    stored = sync(zarr.AsyncGroup.open(group.store_path, group.metadata.zarr_format, use_consolidated=False))
+    for name, member in zarr.Group(stored).arrays():
+        dimensions: Any = getattr(member.metadata, "dimension_names", None) or member.attrs.get(DIMENSION_KEY, ())
+        if name not in known_names and store._append_dim in dimensions:
+            raise StaleHandleError(f"another writer has added Zarr array {member.name!r} along {store._append_dim!r}")
     shrinks = [Resize(copy_with_shape(array, shape), array.shape, deletes_chunks=True) for array, shape, _ in resizes]
     sync(resize_arrays(shrinks, reverted_epoch=epoch))
     if store._consolidate_on_close:

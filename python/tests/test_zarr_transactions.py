@@ -372,3 +372,81 @@ def test_unsupported_zarr_version_is_refused(version: str) -> None:
     source = f"import zarr; zarr.__version__ = {version!r}; import epochstore.zarr_store"
     result = subprocess.run([sys.executable, "-c", source], capture_output=True, text=True, check=False)
     assert f"ImportError: ZarrStore does not support zarr {version}" in result.stderr
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_unfinished_deletion_keeps_restored_arrays(store: ZarrStore, zarr_format: Any) -> None:
+    async def copy_missing_keys(prefix: str) -> None:
+        for key, value in backup.items():
+            if key.startswith(prefix) and not await store.exists(key):
+                await store.set(key, value)
+
+    backup: dict[str, Any] = {}
+    paths = ["a", *(f"group/{index}" for index in range(4))]
+    for path in paths:
+        zarr.create_array(backup, name=path, data=np.ones(6), chunks=(1,), zarr_format=zarr_format)
+    asyncio.run(copy_missing_keys(""))
+    for path in ("a", "group"):
+        with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+            asyncio.run(store.delete_dir(path))
+        asyncio.run(copy_missing_keys(path))
+    for path in paths:
+        assert zarr.open_array(store, path=path, mode="r+")[:].tolist() == [1] * 6
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_hierarchy_overwrites_an_array_at_an_implicit_group(store: ZarrStore, layout: dict[str, Any]) -> None:
+    nodes = {"a/b": create_array(store, 2, layout).metadata}
+    with pytest.raises(zarr.errors.ContainsArrayError):
+        dict(zarr.create_hierarchy(store=store, nodes=nodes))
+    assert read_after_growth(store) == [1, 1]
+    assert dict(zarr.create_hierarchy(store=store, nodes=nodes, overwrite=True)).keys() == {"a", "a/b"}
+    assert [*zarr.open_group(store, path="a")] == ["b"]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_reverted_append_shrinks_the_variable_that_it_created(store: ZarrStore, zarr_format: int) -> None:
+    build_records([1]).drop_vars("a").isel(time=slice(0)).to_zarr(store, zarr_format=zarr_format)
+    with pytest.raises(epochstore.UnavailableError):
+        build_lazy_records([2], lambda _: raise_outage()).to_zarr(store, append_dim="time")
+    build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
+    assert xarray.open_zarr(store).equals(build_records([2]))
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_append_stores_the_variable_that_it_creates(store: ZarrStore, is_lazy: bool) -> None:
+    records = build_records([1, 2])
+    records.drop_vars("a").isel(time=slice(0)).to_zarr(store)
+    (records.chunk(time=1) if is_lazy else records).to_zarr(store, append_dim="time")
+    assert xarray.open_zarr(store).equals(records)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_failed_dask_append_stays_aligned_with_a_later_variable(store: ZarrStore, zarr_format: int) -> None:
+    def add_variable_and_fail(block: Any) -> None:
+        xarray.Dataset({"b": ("time", [1, 2])}).to_zarr(store, mode="a")
+        raise_outage()
+
+    build_records([1]).to_zarr(store, zarr_format=zarr_format)
+    with pytest.raises(epochstore.UnavailableError, match="records may remain"):
+        build_lazy_records([2], add_variable_and_fail).to_zarr(store, append_dim="time")
+    assert xarray.open_zarr(store).sizes == {"time": 2}
+
+
+def test_assignments_do_not_starve_a_dataset_append(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
+    def assign_and_add_update(transaction: Any, key: str, value: Any) -> None:
+        if key == "b/c/1" and value is not None:
+            assigned_values.append(len(assigned_values) + 10)
+            assert len(assigned_values) < 10
+            with concurrent.futures.ThreadPoolExecutor(1) as threads:
+                threads.submit(array.__setitem__, 0, assigned_values[-1]).result()
+        add_update(transaction, key, value)
+
+    records = xarray.Dataset({"a": ("time", [1]), "b": ("time", [1])})
+    records.to_zarr(store, encoding={"a": {"chunks": (2,)}})
+    array, add_update = zarr.open_array(store, path="a"), _zarr_transactions.Transaction.add_update
+    assigned_values: list[int] = []
+    monkeypatch.setattr(_zarr_transactions, "_METADATA_BYTES_MAX", 1 << 20)
+    monkeypatch.setattr(_zarr_transactions.Transaction, "add_update", assign_and_add_update)
+    records.to_zarr(store, append_dim="time")
+    assert read_after_growth(store) == [assigned_values[-1], 1]

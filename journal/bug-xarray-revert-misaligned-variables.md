@@ -1,0 +1,13 @@
+# A reverted xarray append misaligned a new variable
+
+**Found** by a model, as a tester. After a failed first append to an empty template and its repetition, one variable had an extra record.
+
+**Cause.** The revert covered only resized arrays, not those that the append or another writer had created.
+
+**Fix.** An append shrinks the arrays that it has created to length 0, and grows them with the others. It is not reverted, and its
+exception says so, if a listing before the revert shows that another writer has added an array along the dimension.
+
+**Cost.** One more resize per created variable, and one listing per revert.
+
+**Tests.** `test_reverted_append_shrinks_the_variable_that_it_created`, `test_failed_dask_append_stays_aligned_with_a_later_variable`.
+Case: `xarray_reverted_append_misaligns_variable`.
