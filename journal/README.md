@@ -160,6 +160,7 @@ current ones.
 
 Models found these, as testers or by reading.
 
+- [aborted-restart-refuses-first-step](bug-aborted-restart-refuses-first-step.md): A job that aborts its restart and deletes all checkpoints cannot start with a partial write (open).
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
 - [accepted-loss-chooses-superseded-log](bug-accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
 - [accepted-loss-keeps-snapshots](bug-accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
@@ -198,6 +199,7 @@ Models found these, as testers or by reading.
 - [deleted-base-without-restart-base](bug-deleted-base-without-restart-base.md): A job skipped a deleted base after an aborted or ambiguous first attempt.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
 - [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
+- [deleted-successor-as-parent](bug-deleted-successor-as-parent.md): A deleted successor was recorded as a checkpoint's parent.
 - [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.
 - [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.
 - [discarded-disk-blocks-start](bug-discarded-disk-blocks-start.md): A disk from after a restored backup blocked the pool's start.
@@ -212,8 +214,10 @@ Models found these, as testers or by reading.
 - [exclusion-after-crash](bug-exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
 - [extended-timeouts](bug-extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [failed-disk-fills-server](bug-failed-disk-fills-server.md): One failed disk stopped all writes, and a full server stopped rebuild.
+- [failed-write-modification-time](bug-failed-write-modification-time.md): Writes before a failed one do not advance the modification time (open).
 - [false-limit-refusals](bug-false-limit-refusals.md): Limits refused calls that were within them.
 - [file-reservation-after-rollback](bug-file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
+- [first-attempt-skips-deleted-base](bug-first-attempt-skips-deleted-base.md): A new job that repeated the oldest retained step committed zeros.
 - [flush-lost-in-restore](bug-flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-damage](bug-forgotten-damage.md): Known damage was forgotten before its repair.
 - [forgotten-log-positions](bug-forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
@@ -248,11 +252,11 @@ Models found these, as testers or by reading.
 - [legacy-punch-replay](bug-legacy-punch-replay.md): The replay of a format 4 log could drop an acknowledged write.
 - [lossy-servers](bug-lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
 - [lowest-python-versions](bug-lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
-- [missing-run-marker](bug-missing-run-marker.md): A start on full file systems hid a later restore.
 - [map-during-file-move](bug-map-during-file-move.md): A start could prefer the pool service's old directory.
 - [mapper-key-patterns](bug-mapper-key-patterns.md): A mapper's missing key was a pattern.
 - [misplaced-segments-refused](bug-misplaced-segments-refused.md): A server refused its directory whose only segment was misplaced.
 - [missing-parent-refuses-base](bug-missing-parent-refuses-base.md): Going back was refused although nothing was deleted.
+- [missing-run-marker](bug-missing-run-marker.md): A start on full file systems hid a later restore.
 - [modification-time-order](bug-modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](bug-modification-times.md): Modification times were replaced.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.

@@ -173,9 +173,16 @@ impl Lineage {
         let deleted_base = pending_base.filter(|&pending| pending.step < step && Some(pending) > base);
         let is_refused = is_current_deleted || deleted_base.is_some() || (self.is_ambiguous && base == self.committed);
         let pending_restart_base = pending_base.filter(|pending| !self.ancestors.contains(pending));
+        // A job without a lineage either starts the run again, or continues from a lower step that has been deleted.
+        let has_no_lineage = base.is_none() && current.is_empty() && pending_base.is_none();
+        let may_continue_deleted = match ids.last().filter(|_| has_no_lineage) {
+            Some(&latest) => self.load_history(container, checkpoints, latest).await?.has_step_below(step),
+            None => false,
+        };
         let mut history = VariableHistory::default();
         if access == IncrementalAccess::Allowed
             && !is_refused
+            && !may_continue_deleted
             && !Box::pin(self.may_skip_ancestor(container, checkpoints, step, base, pending_restart_base)).await?
         {
             if let Some(base) = base {
@@ -196,7 +203,7 @@ impl Lineage {
         let may_be_first_step = base.is_none()
             && access == IncrementalAccess::Allowed
             && self.ancestors.iter().all(|ancestor| ancestor.step >= step)
-            && !history.has_step_below(step);
+            && (may_continue_deleted || !history.has_step_below(step));
         let is_ambiguous = is_refused || (history.has_incremental_variables() && !may_be_first_step);
         Ok((None, history, if is_ambiguous { IncrementalAccess::AmbiguousBase } else { IncrementalAccess::Allowed }))
     }

@@ -98,6 +98,8 @@ impl VariableHistory {
                 break;
             }
         }
+        // The record of `base` names a newer parent if an overlapping successor committed first.
+        history.ancestry.parent = Some(base);
         Ok(history)
     }
 
