@@ -13,7 +13,7 @@ RUN_NAME = "control" if IS_CONTROL else "first"
 
 def write_element(run, index):
     with run.begin_checkpoint(FIRST_STEP + index) as checkpoint:
-        checkpoint.define("total", (3,), "i8", incremental=True)[index] = index + 1
+        checkpoint.define("total", (4,), "i8", incremental=True)[index] = index + 1
 
 
 def check_behaviour(pool):
@@ -27,7 +27,7 @@ def check_behaviour(pool):
         run.delete_checkpoint(step)
     if error := capture_refusal(lambda: write_element(pool.open_run(RUN_NAME), 1)):
         return f"refused: {error}"
-    assert_equal(run.open_checkpoint(FIRST_STEP + 1)["total"][:].tolist(), [1, 2, 0], "`total` in the repeated step")
+    assert_equal(run.open_checkpoint(FIRST_STEP + 1)["total"][:].tolist(), [1, 2, 0, 0], "`total` in the repeated step")
     return "the variable continued"
 
 
