@@ -164,6 +164,7 @@ Models found these, as testers or by reading.
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
 - [accepted-loss-chooses-superseded-log](bug-accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
 - [accepted-loss-keeps-snapshots](bug-accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
+- [accepted-loss-running-clients](bug-accepted-loss-running-clients.md): Clients that run across an accepted loss get or commit older values (open).
 - [added-disk-leaves-writes-refused](bug-added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
 - [adjacent-drains-stop-writes](bug-adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
 - [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.
@@ -327,6 +328,7 @@ Models found these, as testers or by reading.
 - [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stored index replicas on a foreign disk before it refused it.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
+- [restore-misses-voter](bug-restore-misses-voter.md): After a restore that misses one voter, the groups stay unserved (open).
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
 - [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
 - [revocation-in-wrong-pool](bug-revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
