@@ -162,6 +162,7 @@ Models found these, as testers or by reading.
 
 - [aborted-restart-refuses-first-step](bug-aborted-restart-refuses-first-step.md): A job that aborts its restart and deletes all checkpoints cannot start with a partial write (open).
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
+- [accepted-loss-breaks-incremental](bug-accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints can be unreadable (open).
 - [accepted-loss-chooses-superseded-log](bug-accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
 - [accepted-loss-keeps-snapshots](bug-accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
 - [accepted-loss-running-clients](bug-accepted-loss-running-clients.md): Clients that run across an accepted loss get or commit older values (open).
@@ -304,6 +305,7 @@ Models found these, as testers or by reading.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
 - [paused-owner](bug-paused-owner.md): A paused owner blocked lookups of variables.
 - [pnetcdf-symbolic-binding](bug-pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
+- [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): An upgrade stores pool files on another server's disk (open).
 - [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
 - [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
 - [python-blocks-of-threads](bug-python-blocks-of-threads.md): One thread's `with` block changed the calls of others.

@@ -13,7 +13,7 @@ The first two rows have 216 rank processes, 36 servers and 7.7 GiB. The others a
 | fsspec `pipe_file` of 100 bytes | 4.7 to 7.1 ms | 12.8 to 13.7 ms | the file is staged and renamed |
 | sequential file read of 4 KiB | 0.013 to 0.019 ms | 0.45 to 0.53 ms | each latest read makes a lookup |
 
-No fix was timed alone, and none on limited links.
+No fix was timed alone.
 
 The main job at c11a7e3, by the same method:
 
@@ -25,3 +25,15 @@ The main job at c11a7e3, by the same method:
 | its restart on 343 ranks | 3.6 to 4.0 s | 3.6 to 4.4 s |
 
 Likely causes on 512 servers are a signature per connection, and a snapshot's additional round to all groups.
+
+At a1e80b8, and at 87bc3e0 for the limited links, by the same method on 36 servers:
+
+| operation | 0.4.0 | with the fixes |
+|---|---|---|
+| `large`: checkpoint | 3.1 to 4.3 s | 3.2 to 4.1 s |
+| its restart | 2.8 to 4.3 s | 2.7 to 4.1 s |
+| `full-size`: checkpoint of 400 variables | 3.3 to 3.8 s | 4.1 to 5.2 s |
+| its defines, which are now durable | 0.04 to 0.06 s | 0.64 to 0.83 s |
+| its restart | 2.7 to 4.2 s | 2.9 to 4.6 s |
+| checkpoint on 200 Mbit/s links | 10.4 to 12.0 s | 10.3 to 10.7 s |
+| its restart | 8.8 to 9.0 s | 9.0 to 9.4 s |
