@@ -295,6 +295,7 @@ Models found these, as testers or by reading.
 - [old-index-replicas](bug-old-index-replicas.md): Old index replicas rolled a group back.
 - [old-voters](bug-old-voters.md): Old voters started a pool service.
 - [opposite-renames](bug-opposite-renames.md): Opposite renames of piped files timed out.
+- [overloaded-case-runner](bug-overloaded-case-runner.md): The fault cases overloaded their host.
 - [oversized-write-ends-window](bug-oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
 - [overwritten-column](bug-overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-region-fills-quota](bug-overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
