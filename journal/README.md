@@ -375,6 +375,7 @@ Models found these, as testers or by reading.
 - [unstarted-worker](bug-unstarted-worker.md): A worker that dies before its first call is not detected (open).
 - [upgraded-full-disk](bug-upgraded-full-disk.md): A pool that was upgraded on full file systems does not start a second time (open).
 - [upgraded-run-refuses-first-step](bug-upgraded-run-refuses-first-step.md): A run that 0.4.0 began could not repeat its first step.
+- [upgraded-run-skips-deleted-base](bug-upgraded-run-skips-deleted-base.md): A new job skipped a deleted base in a run that 0.4.0 began.
 - [values-fill-shared-index](bug-values-fill-shared-index.md): A container with a quota exhausted the index memory.
 - [write-above-destruction](bug-write-above-destruction.md): A write was acknowledged above the destruction of its array.
 - [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.

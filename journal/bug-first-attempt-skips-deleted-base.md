@@ -5,7 +5,7 @@
 **Cause.** No checkpoint had a lower step, which was taken for a new start of the run.
 
 **Fix.** If the latest checkpoint records an ancestor with a lower step, the base is uncertain, and the commit refuses a partial write.
-Checkpoints of 0.4.0 record no ancestors, so a run that it began is not protected (the expected failure `upgraded_run_skips_deleted_base`).
+Checkpoints of 0.4.0 record no ancestors, and needed [another fix](bug-upgraded-run-skips-deleted-base.md).
 
 **Cost.** A run that starts again above its earlier first step must write its incremental variables completely once.
 

@@ -127,6 +127,22 @@ def test_lower_step_after_the_deletion_of_the_opened_checkpoint_needs_every_elem
         checkpoint.define("total", 6, "i4", incremental=True)[:] = 0
 
 
+def test_new_job_cannot_skip_the_deleted_restart_checkpoint_of_an_earlier_job(run: epochstore.Run) -> None:
+    write_element(run, 1)
+    restarted = run.pool.container(run.name)
+    restarted.open_checkpoint().close()
+    run.delete_checkpoint(1)
+    for step in (2, 3):
+        restarted.begin_checkpoint(step).commit()
+    repeated = run.pool.container(run.name)
+    with pytest.raises(epochstore.ConditionFailedError, match="write every element"):
+        write_element(repeated, 2)
+    with repeated.begin_checkpoint(2) as checkpoint:
+        checkpoint.define("total", 6, "i4", incremental=True)[:] = 2
+    write_element(repeated, 3)
+    assert run.open_checkpoint(3)["total"][:].tolist() == [2, 2, 2, 3, 2, 2]
+
+
 def test_new_variable_may_follow_the_deletion_of_an_opened_ancestor(run: epochstore.Run) -> None:
     for step in (1, 2):
         run.begin_checkpoint(step).commit()

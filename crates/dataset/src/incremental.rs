@@ -176,7 +176,7 @@ impl Lineage {
         // A job without a lineage either starts the run again, or continues from a lower step that has been deleted.
         let has_no_lineage = base.is_none() && current.is_empty() && pending_base.is_none();
         let may_continue_deleted = match ids.last().filter(|_| has_no_lineage) {
-            Some(&latest) => self.load_history(container, checkpoints, latest).await?.has_step_below(step),
+            Some(&latest) => self.load_history(container, checkpoints, latest).await?.may_have_step_below(step),
             None => false,
         };
         let mut history = VariableHistory::default();
