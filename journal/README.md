@@ -160,7 +160,7 @@ current ones.
 
 Models found these, as testers or by reading.
 
-- [aborted-restart-refuses-first-step](bug-aborted-restart-refuses-first-step.md): A job that aborts its restart and deletes all checkpoints cannot start with a partial write (open).
+- [aborted-restart-refuses-first-step](bug-aborted-restart-refuses-first-step.md): A job that aborted its restart and deleted all checkpoints could not start with a partial write.
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
 - [accepted-loss-breaks-incremental](bug-accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints can be unreadable (open).
 - [accepted-loss-chooses-superseded-log](bug-accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.

@@ -162,6 +162,22 @@ def test_repeated_attempt_is_refused_after_the_deletion_of_its_base(run: epochst
         write_element(restarted, 3)
 
 
+@pytest.mark.parametrize("deleted_steps", [[4], [1, 2, 4], [1, 2, 3, 4]])
+def test_first_step_needs_no_base_after_an_aborted_restart(run: epochstore.Run, deleted_steps: list[int]) -> None:
+    for step in range(1, 5):
+        write_element(run, step)
+    restarted = run.pool.container(run.name)
+    restarted.begin_checkpoint(5).abort()
+    for step in deleted_steps:
+        run.delete_checkpoint(step)
+    if 1 in deleted_steps:
+        with pytest.raises((epochstore.InvalidArgumentError, epochstore.ConditionFailedError), match="continue"):
+            write_element(restarted, 2)
+    for step in (1, 2):
+        write_element(restarted, step)
+    assert run.open_checkpoint(2)["total"][:].tolist() == [0, 1, 2, 0, 0, 0]
+
+
 def test_deleted_step_that_a_named_base_bypassed_is_no_ancestor(run: epochstore.Run) -> None:
     for step in (1, 2):
         write_element(run, step)

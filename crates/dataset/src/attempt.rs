@@ -296,7 +296,7 @@ impl Run {
             base.map_or_else(|| lineage.list_possible_bases(attempt.step, &checkpoints, access), |base| vec![base]);
         history.mark_deleted_arrays(&checkpoints);
         if let Some(base) = base {
-            self.shared.job.lock().lineage.record_base(attempt, base);
+            self.shared.job.lock().lineage.record_base(attempt, base, &history);
         }
         let (sources, access) = match kind {
             JobKind::Application => (history.list_arrays(), access),

@@ -51,8 +51,8 @@ pub(crate) struct Lineage {
     ancestors: Arc<BTreeSet<AttemptId>>,
     /// The latest of `ancestors` whose own ancestors may be missing there, usually another job's checkpoint.
     restart_base: Option<AttemptId>,
-    /// The last attempt that has chosen a base, and that base, until the attempt commits.
-    pending_base: Option<(AttemptId, AttemptId)>,
+    /// The base of the last attempt that has chosen one, until the attempt commits.
+    pending_base: Option<PendingBase>,
     /// Whether the base of `committed` was ambiguous, so that it passes on no arrays.
     is_ambiguous: bool,
     /// The checkpoints that the job has opened since then.
@@ -61,6 +61,14 @@ pub(crate) struct Lineage {
     opened_during_commit: BTreeSet<AttemptId>,
     /// The history of one of the job's checkpoints, which spares the next beginning from loading it.
     cached_history: Option<(AttemptId, SharedHistory)>,
+}
+
+#[derive(Clone, Copy)]
+struct PendingBase {
+    attempt: AttemptId,
+    base: AttemptId,
+    /// A lower bound of the steps of `base` and its ancestors, which cannot be loaded once `base` is deleted.
+    lowest_step: i64,
 }
 
 impl IncrementalAccess {
@@ -97,8 +105,9 @@ impl Lineage {
         self.opened_during_commit.clear();
     }
 
-    pub(crate) fn record_base(&mut self, attempt: AttemptId, base: AttemptId) {
-        self.pending_base = Some((attempt, base));
+    /// `history` is that of `base`.
+    pub(crate) fn record_base(&mut self, attempt: AttemptId, base: AttemptId, history: &VariableHistory) {
+        self.pending_base = Some(PendingBase { attempt, base, lowest_step: history.get_lowest_step() });
     }
 
     /// `history` is that of `checkpoint`, or `None` if it lacks a predecessor.
@@ -111,7 +120,8 @@ impl Lineage {
     ) {
         self.opened = self.opened_during_commit.clone();
         let ancestors = Arc::make_mut(&mut self.ancestors);
-        if let Some((attempt, base)) = self.pending_base.take_if(|(attempt, _)| *attempt <= checkpoint)
+        if let Some(PendingBase { attempt, base, .. }) =
+            self.pending_base.take_if(|pending| pending.attempt <= checkpoint)
             && attempt == checkpoint
         {
             self.restart_base = if ancestors.insert(base) { Some(base) } else { self.restart_base.min(Some(base)) };
@@ -169,7 +179,7 @@ impl Lineage {
         let current = if self.opened.is_empty() { BTreeSet::from_iter(self.committed) } else { self.opened.clone() };
         let is_current_deleted = current.iter().any(|checkpoint| checkpoint.step <= step)
             && !current.iter().any(|checkpoint| checkpoints.contains_key(checkpoint));
-        let pending_base = self.pending_base.map(|(_, pending)| pending).filter(|_| self.opened.is_empty());
+        let pending_base = self.pending_base.map(|pending| pending.base).filter(|_| self.opened.is_empty());
         let deleted_base = pending_base.filter(|&pending| pending.step < step && Some(pending) > base);
         let is_refused = is_current_deleted || deleted_base.is_some() || (self.is_ambiguous && base == self.committed);
         let pending_restart_base = pending_base.filter(|pending| !self.ancestors.contains(pending));
@@ -241,7 +251,9 @@ impl Lineage {
         }
         // All ancestors that the job does not know are those of a restart base.
         let mut unvisited_ancestors = BTreeSet::new();
-        let origins = [self.restart_base.zip(self.committed), pending_restart_base.zip(pending_restart_base)];
+        let pending_origin =
+            pending_restart_base.filter(|_| self.pending_base.is_some_and(|pending| pending.lowest_step < step));
+        let origins = [self.restart_base.zip(self.committed), pending_origin.zip(pending_origin)];
         for (origin, descendant) in origins.into_iter().flatten().filter(|(origin, _)| Some(*origin) > base) {
             if self.find_history_source(checkpoints, descendant).is_none()
                 || self.load_history(container, checkpoints, descendant).await?.may_have_step_below(step)

@@ -113,9 +113,14 @@ impl VariableHistory {
         self.sources.values().any(|source| source.kind != SourceKind::NotIncremental)
     }
 
+    /// Returns a lower bound of the ancestors' steps.
+    pub(crate) fn get_lowest_step(&self) -> i64 {
+        if self.unreadable_step.is_some() { Ancestry::UNKNOWN.lowest_step } else { self.ancestry.lowest_step }
+    }
+
     /// Returns whether an ancestor may have a lower step than `step`.
     pub(crate) fn may_have_step_below(&self, step: i64) -> bool {
-        self.unreadable_step.is_some() || self.ancestry.lowest_step < step
+        self.get_lowest_step() < step
     }
 
     /// Returns whether an ancestor is known to have a lower step than `step`.
