@@ -7,6 +7,7 @@ import os
 import re
 import struct
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 from support import assert_true, query_pkg_config, run_process, wait_until
@@ -56,6 +57,15 @@ def run_in_background(function, argument_lists):
         stop_event.set()
         for process in processes:
             process.join()
+
+
+def wait_while_progressing(predicate: Callable[[], bool], get_count: Callable[[], int], timeout_seconds: int) -> bool:
+    """Return whether `predicate` became true before `get_count` stayed constant for `timeout_seconds`."""
+    while not predicate():
+        count = get_count()
+        if not wait_until(lambda count=count: predicate() or get_count() != count, timeout_seconds):
+            return False
+    return True
 
 
 def open_abort_files(pid):
