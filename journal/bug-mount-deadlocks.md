@@ -13,8 +13,8 @@ an invalidation waits. It repeats a refused read for a populating call without a
 invalidate the inode's own pages, and fails with `ETXTBSY` before its commit if it waits 5 s for another notification. A
 populating call gets the `SIGBUS` of an access; only admitting its pages would discard stores without a signal.
 
-**Limit.** After SIGKILL, a thread that waits for a page still keeps the mount's connection open. The case
-`mount_survives_kill` attempts that, and has not shown it on Linux 7.3.
+**Limit.** After SIGKILL, an invalidation that waits for a page still keeps the mount's connection open. The case
+`mount_survives_kill` reaches that wait, which is killable on Linux 7.3. See also [mount-exit](bug-mount-exit.md).
 
 **Cost.** Without passthrough, `stat` of a file waits for this host's truncation of it.
 

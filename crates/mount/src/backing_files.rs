@@ -26,6 +26,7 @@ use rustix::process::{getegid, geteuid};
 use tokio::runtime::Handle;
 
 use crate::THREAD_COUNT;
+use crate::blocking_calls::run_without_descriptors;
 use crate::inode::Inode;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
@@ -112,7 +113,13 @@ impl BackingFiles {
             inodes.len() - 1
         };
         let (files, name) = (self.clone(), (FIRST_INODE_NUMBER + index as u64).to_string());
-        let open = move || rustix::fs::openat(&files.root, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        let open = move || {
+            // This lookup makes the kernel cache the name, so that `openat` waits for no request to this process.
+            let path = format!("/proc/self/fd/{}/{name}", files.root.as_raw_fd());
+            // SAFETY: `stat` uses no descriptor of its thread. `/proc/self/fd` has those of the main thread.
+            unsafe { run_without_descriptors(|| rustix::fs::stat(path).is_ok()) };
+            rustix::fs::openat(&files.root, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+        };
         let descriptor = self.notifier.blocking_calls.run_call(open).await.ok_or(io::ErrorKind::Other)??;
         Ok((index, context.open_backing(descriptor)?.into()))
     }

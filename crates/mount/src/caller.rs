@@ -175,7 +175,7 @@ pub(crate) async fn find_rename_call(context: &RequestContext, blocking_calls: &
     };
     let thread_id = context.pid() as libc::pid_t;
     let read_paths = move || paths.map(|(descriptor, address)| (descriptor, read_path(thread_id, address)));
-    blocking_calls.run_call(read_paths).await.map(RenameCall::Identified)
+    blocking_calls.run_memory_read(read_paths).await.map(RenameCall::Identified)
 }
 
 /// Returns the readable part of the string at `address` in the caller's memory.

@@ -17,6 +17,7 @@ use rustix::process::geteuid;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use crate::blocking_calls::run_without_descriptors;
 use crate::caller::find_descriptor_path;
 use crate::inode::Inode;
 use crate::state::{MountState, print_error};
@@ -127,14 +128,9 @@ async fn reload_size(paths: [Option<PathBuf>; 2], number: INodeNo) -> Option<u64
         Some(read_status(AtFlags::STATX_DONT_SYNC)?.stx_size)
     };
     let (sender, receiver) = oneshot::channel();
-    let run_thread = move || {
-        // A thread that waits for its own process survives SIGKILL for as long as it has `/dev/fuse` open.
-        // SAFETY: this empties only a private copy of the descriptor table, and this thread uses no other descriptor.
-        unsafe { libc::syscall(libc::SYS_close_range, 0, libc::c_uint::MAX, libc::CLOSE_RANGE_UNSHARE) };
-        paths.into_iter().flatten().find_map(read_size)
-    };
-    // Waking a task needs the runtime's descriptors, so another thread sends the result.
-    let send_result = move || sender.send(std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()??).ok();
+    let find_size = move || paths.into_iter().flatten().find_map(read_size);
+    // SAFETY: `read_size` uses only the descriptor that it opens.
+    let send_result = move || sender.send(unsafe { run_without_descriptors(find_size) }??).ok();
     std::thread::Builder::new().spawn(send_result).ok()?;
     receiver.await.ok()
 }

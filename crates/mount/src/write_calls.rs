@@ -10,6 +10,7 @@ use bytes::Bytes;
 use epochstore_client::Reservation;
 use epochstore_stripe::Buffer;
 
+use crate::blocking_calls::run_without_descriptors;
 use crate::caller::{WriteCall, WriteSource};
 use crate::state::MountState;
 
@@ -99,7 +100,7 @@ impl WriteCall {
             let is_complete = read_memory(thread_id, &ranges, &mut copy.buffer.as_mut()[..byte_count]);
             is_complete.then(|| Bytes::from_owner(copy).slice(..byte_count))
         };
-        state.blocking_calls.run_call(copy_data).await?
+        state.blocking_calls.run_memory_read(copy_data).await?
     }
 
     pub(crate) async fn list_ranges(&self, state: &MountState) -> Option<Vec<MemoryRange>> {
@@ -114,7 +115,7 @@ impl WriteCall {
             let mut bytes = vec![0; count * 2 * word_bytes];
             read_memory(thread_id, &[[address, bytes.len()]], &mut bytes).then_some(bytes)
         };
-        let bytes = state.blocking_calls.run_call(read_vectors).await??;
+        let bytes = state.blocking_calls.run_memory_read(read_vectors).await??;
         let words = match word_bytes {
             4 => Vec::from_iter(bytes.as_chunks().0.iter().map(|&word| u32::from_ne_bytes(word) as usize)),
             _ => Vec::from_iter(bytes.as_chunks().0.iter().copied().map(usize::from_ne_bytes)),
@@ -138,9 +139,13 @@ pub(crate) fn sum_lengths(ranges: &[MemoryRange]) -> usize {
 /// Returns whether `target` could be filled from `ranges`. This blocks while their pages are read.
 pub(crate) fn read_memory(thread_id: libc::pid_t, ranges: &[MemoryRange], target: &mut [u8]) -> bool {
     let mut target = IoSliceMut::new(target);
-    // SAFETY: both lists have the layout of `iovec`, only `target` is written, and the kernel checks the other addresses.
-    let byte_count = unsafe {
-        libc::process_vm_readv(thread_id, (&raw mut target).cast(), 1, ranges.as_ptr().cast(), ranges.len() as _, 0)
+    let mut read = || {
+        // SAFETY: both lists have the layout of `iovec`, only `target` is written, and the kernel checks the other addresses.
+        let byte_count = unsafe {
+            libc::process_vm_readv(thread_id, (&raw mut target).cast(), 1, ranges.as_ptr().cast(), ranges.len() as _, 0)
+        };
+        usize::try_from(byte_count) == Ok(target.len())
     };
-    usize::try_from(byte_count) == Ok(target.len())
+    // SAFETY: `read` uses no descriptor. If no thread can start, this one keeps the call atomic.
+    unsafe { run_without_descriptors(&mut read) }.unwrap_or_else(read)
 }
