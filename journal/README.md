@@ -216,7 +216,7 @@ Models found these, as testers or by reading.
 - [exclusion-after-crash](bug-exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
 - [extended-timeouts](bug-extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [failed-disk-fills-server](bug-failed-disk-fills-server.md): One failed disk stopped all writes, and a full server stopped rebuild.
-- [failed-write-modification-time](bug-failed-write-modification-time.md): Writes before a failed one do not advance the modification time (open).
+- [failed-write-modification-time](bug-failed-write-modification-time.md): Writes before a failed one do not advance the modification time (partly open).
 - [false-limit-refusals](bug-false-limit-refusals.md): Limits refused calls that were within them.
 - [file-reservation-after-rollback](bug-file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
 - [first-attempt-skips-deleted-base](bug-first-attempt-skips-deleted-base.md): A new job that repeated the oldest retained step committed zeros.

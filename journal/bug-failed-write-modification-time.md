@@ -1,9 +1,14 @@
-# Writes before a failed one do not advance the modification time (open)
+# Writes before a failed one do not advance the modification time (partly open)
 
 **Found by** a model, as a tester. A quota refused a write after 24 MiB, and the closed file had new contents and its old time.
 
-**Cause.** `sync_writes` returns a write's failure before it updates the record.
+**Cause.** `sync_writes` returned a write's failure before it updated the record.
 
-**Considered, and not built.** Updating the record first would fix this trigger. In an outage it fails too, and doubles the call's timeout.
+**Fix.** After a refusal for lack of space, a sync updates the time, once per handle, and then returns the failure.
 
-**Test.** The expected failure `failed_write_keeps_modification_time`.
+**Open.** After other failures, such as a timeout, or if the pool also refuses that update, the time stays. In an outage the
+update would fail too, and double the call's timeout.
+
+**Cost.** One commit in a sync that fails.
+
+**Tests.** The case `failed_write_keeps_modification_time`, and the expected failure `timed_out_write_keeps_modification_time`.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
+use epochstore_client::{Array, ContainerHandle, Epoch, Error, Pool};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::convert_removal_to_conflict;
@@ -82,6 +82,8 @@ pub(crate) struct OpenFile {
     cancelled_count: AtomicU64,
     /// The count of those for which a sync has updated the modification time.
     synced_cancelled_count: AtomicU64,
+    /// Whether a sync has updated the modification time since the handle's permanent failure.
+    has_final_time: AtomicBool,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
     has_set_id_bits: AtomicBool,
 }
@@ -244,6 +246,7 @@ impl File {
             synced_count: AtomicU64::new(0),
             cancelled_count: AtomicU64::new(0),
             synced_cancelled_count: AtomicU64::new(0),
+            has_final_time: AtomicBool::new(false),
         }))
     }
 
@@ -390,10 +393,14 @@ impl File {
             self.0.synced_count.fetch_max(write_count, Ordering::SeqCst);
         };
         let write_result = self.wait_for_writes().await.inspect_err(|_| record_sync());
+        // The writes before a refused one have changed the file. After an outage the update would double the timeout.
+        let needs_final_time = matches!(write_result, Err(FileError::Store(Error::NoSpace(_))))
+            && !self.0.has_final_time.load(Ordering::SeqCst);
         // Cancelling a write above `QUEUED_WRITE_BYTES_MAX` fails the handle, but the write may still commit.
-        if write_result.is_err() && !has_cancelled_write {
+        if write_result.is_err() && !has_cancelled_write && !needs_final_time {
             return write_result;
         }
+        let is_modified = is_modified || needs_final_time;
         self.invalidate_cache();
         if (is_modified || self.0.is_exported.load(Ordering::SeqCst)) && !self.0.is_attached {
             let update = |record: &mut Record| {
@@ -407,6 +414,7 @@ impl File {
         }
         record_sync();
         self.0.synced_cancelled_count.fetch_max(cancelled_count, Ordering::SeqCst);
+        self.0.has_final_time.fetch_or(write_result.is_err(), Ordering::SeqCst);
         write_result
     }
 
