@@ -355,6 +355,7 @@ Models found these, as testers or by reading.
 - [silent-loss-in-recovery](bug-silent-loss-in-recovery.md): `pool recover` lost changes silently.
 - [silent-rack](bug-silent-rack.md): A silent rack failed checkpoints and new clients.
 - [skipped-sync-undetected](bug-skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.
+- [snapshot-read-through-later-handle](bug-snapshot-read-through-later-handle.md): A later array's handle read zeros at a snapshot.
 - [snapshots-stop-other-containers](bug-snapshots-stop-other-containers.md): One container's snapshots stopped the others.
 - [split-after-recovery](bug-split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
 - [stale-file-reads](bug-stale-file-reads.md): File reads missed acknowledged writes.

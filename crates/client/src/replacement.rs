@@ -226,17 +226,20 @@ impl Array {
             _ => return Ok(None),
         };
         let has_public_name = !self.has_owner() && !self.get_name().starts_with(STAGING_PREFIX);
-        if !has_public_name || *self.get_definition() != ArrayDefinition::new_byte_array() {
+        let is_replaceable = *self.get_definition() == ArrayDefinition::new_byte_array();
+        if !has_public_name || !is_replaceable && (has_data || outcome.is_err()) {
             return Ok(None);
         }
+        let report_missing =
+            || self.get_container().report_missing_array(self.get_name(), outcome.ok().map(|(epoch, _)| epoch));
         match self.get_container().open_array(self.get_name(), position).await {
             // After an error, a rollback has given this array its name back, and the read is repeated.
             Ok(other) if other.get_object() == self.get_object() && outcome.is_ok() => Ok(None),
-            Ok(other) if self.has_same_lineage(&other) => Ok(Some(other)),
+            Ok(other) if is_replaceable && self.has_same_lineage(&other) => Ok(Some(other)),
+            // The fill pattern would pass for the contents of the array that had the name at that epoch.
+            Ok(_) if outcome.is_ok() => Err(report_missing()),
             // The data was still being staged at that epoch.
-            Ok(_) | Err(Error::NotFound(_)) if has_data => {
-                Err(self.get_container().report_missing_array(self.get_name(), outcome.ok().map(|(epoch, _)| epoch)))
-            }
+            Err(Error::NotFound(_)) if has_data => Err(report_missing()),
             Ok(_) | Err(Error::NotFound(_)) => Ok(None),
             Err(error) => Err(error),
         }

@@ -112,6 +112,22 @@ async fn large_and_fragmented_operations_read_back_exactly() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_fails_at_an_epoch_of_an_earlier_array_with_its_name() {
+    let cluster = start_cluster(6);
+    let container = connect(&cluster).await.create_container("c", Default::default()).await.unwrap();
+    let definitions = [("bytes", ArrayDefinition::new_byte_array()), ("typed", ArrayDefinition::new(&[4], 1).unwrap())];
+    for (name, definition) in definitions {
+        let earlier_array = container.open_or_create_array(name, definition.clone()).await.unwrap();
+        let position = ReadPosition::Epoch(earlier_array.write(0..4, "data").await.unwrap());
+        container.delete_array(name).await.unwrap();
+        let array = container.open_or_create_array(name, definition).await.unwrap();
+        assert!(matches!(array.read(0..4, &position).await, Err(Error::NotFound(_))), "name={name}");
+        assert!(matches!(array.get_size(&position).await, Err(Error::NotFound(_))), "name={name}");
+        assert_eq!(earlier_array.read(0..4, &position).await.unwrap().value, b"data");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn read_during_a_deletion_returns_the_data_or_fails() {
     let cluster = start_cluster(6);
     let container = connect(&cluster).await.create_container("c", Default::default()).await.unwrap();
