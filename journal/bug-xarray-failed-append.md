@@ -4,15 +4,19 @@
 
 **Cause.** The shapes were committed before the values.
 
-**Fix.** Values in memory use the markers of `Array.append`, and become visible with the shapes. After a failed Dask computation,
-one commit reverts the shapes if no array's document has changed since. Dask does not stop running tasks, so that commit records the append's
-epoch in the generation keys, and its tasks are refused.
+**Fix.** Values in memory use the markers of `Array.append`, and become visible with the shapes. With Dask values, the caller stores those
+markers and renews them each second. The tasks write outside the shapes, each write on the condition that the array's generation key is unchanged,
+and so is the final commit of the shapes. Fencing a marker removes that key, so no transaction spans the workers. The next change of a shape clears what
+a killed append has left.
 
-**Cost.** A conflicting append sends its values again. Each Dask task makes one more read.
+**Replaced.** The first fix reverted the shapes after a failed task. Records remained after a kill, Ctrl-C, an outage or another writer's append.
 
-**Open.** Dask records remain after a kill, Ctrl-C, an outage, `compute=False` or another writer's later append. Deferring the shapes would need
-a transaction across the workers' processes, and computing the values first would need their size in memory.
+**Cost.** A conflicting append of values in memory sends them again. A Dask append makes one more commit and consolidation, and one commit per second.
+Dask appends to one dataset no longer overlap: the second waits, and raises `ConditionFailedError` before it computes anything. So does one whose caller
+is suspended for 3 s while another writer waits, but after its computation.
 
-**Tests.** `test_failed_dataset_append_adds_all_records_or_none`, `test_failed_dask_append_is_reverted`,
-`test_task_of_reverted_append_cannot_overwrite_later_records`. Cases: `xarray_failed_append_reads_fill_values`, and
-`xarray_killed_append_reads_fill_values`, which is expected to fail.
+**Unchanged.** With `compute=False`, xarray promises to store the metadata at once, and programs then fill the records by region writes.
+
+**Tests.** `test_failed_dataset_append_adds_all_records_or_none`, `test_dask_append_without_cleanup_adds_all_records_or_none`,
+`test_fenced_dask_append_stores_nothing`, `test_task_of_reverted_append_cannot_overwrite_later_records`. Cases:
+`xarray_failed_append_reads_fill_values`, `xarray_killed_append_reads_fill_values`.

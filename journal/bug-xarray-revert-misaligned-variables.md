@@ -4,10 +4,10 @@
 
 **Cause.** The revert covered only resized arrays, not those that the append or another writer had created.
 
-**Fix.** An append shrinks the arrays that it has created to length 0, and grows them with the others. It is not reverted, and its
-exception says so, if a listing before the revert shows that another writer has added an array along the dimension.
+**Fix.** An append shrinks the arrays that it has created to length 0, and grows them with the others. The shapes now
+[follow the values](bug-xarray-failed-append.md), so an array that another writer adds meanwhile has the old length.
 
-**Cost.** One more resize per created variable, and one listing per revert.
+**Cost.** One more resize per created variable.
 
 **Tests.** `test_reverted_append_shrinks_the_variable_that_it_created`, `test_failed_dask_append_stays_aligned_with_a_later_variable`.
 Case: `xarray_reverted_append_misaligns_variable`.

@@ -66,8 +66,6 @@ Node: TypeAlias = "AsyncArray[Any] | AsyncGroup"
 _OPTIMISTIC_ATTEMPT_COUNT = 2
 # A full pool admits the new shape in a commit that deletes this many chunks. See docs/limits.md.
 _BULK_REMOVAL_CHUNK_COUNT = 80
-# The value of an array's generation key lists the commit epochs of this many reverted appends.
-_REVERTED_APPEND_COUNT_MAX = 64
 _ATTRIBUTES_EPOCH_ATTRIBUTE = "_epochstore_attributes_epoch"
 _SHAPE_EPOCH_ATTRIBUTE = "_epochstore_shape_epoch"
 
@@ -100,8 +98,8 @@ class Assignment(NamedTuple):
 current_assignment: ContextVar[Assignment | None] = ContextVar("current_assignment", default=None)
 # If set, `resize` changes only its handle, and adds its arguments to this list.
 deferred_resizes: ContextVar[list[Resize] | None] = ContextVar("deferred_resizes", default=None)
-# The commit epoch of the append whose records the current assignment writes.
-current_append_epoch: ContextVar[int | None] = ContextVar("current_append_epoch", default=None)
+# If set, the current assignment belongs to a `DistributedAppend`, and requires this epoch of the generation key.
+append_generation: ContextVar[int | None] = ContextVar("append_generation", default=None)
 # Zarr removes attributes from the handle before it calls `update_attributes`, whose reload would restore them.
 _is_attribute_removed: ContextVar[Callable[[str], bool]] = ContextVar("is_attribute_removed", default=lambda _: False)
 
@@ -199,27 +197,17 @@ async def _write_appended_regions(
     transaction.marker = None
 
 
-async def _read_reverted_epochs(store: ConditionalStore, path: str) -> list[int]:
-    blob = await asyncio.to_thread(store._read_blob, format_generation_key(path), 0, None)
-    return [*json.loads(blob.data)] if blob and blob.data else []
+def check_generation(array: AsyncArray[Any], epoch: int | None, expected_epoch: int) -> None:
+    """Refuse a write of an append that began when the generation key of `array` had `expected_epoch`."""
+    if epoch != expected_epoch:
+        raise StaleHandleError(
+            f"the append to Zarr array {array.name!r} has been reverted: it has failed, "
+            "or another writer has fenced it or deleted the array"
+        )
 
 
-async def _fence_append(transaction: Transaction, array: AsyncArray[Any], append_epoch: int) -> None:
-    """Require that the append at `append_epoch` is the last change of `array`, and refuse its further assignments."""
-    if transaction.conditions[_format_key(array, _get_document_name(array))] != append_epoch:
-        raise StaleHandleError(f"another writer has changed Zarr array {array.name!r} after epoch {append_epoch}")
-    epochs = [*await _read_reverted_epochs(transaction.store, array.path), append_epoch]
-    value = json.dumps(epochs[-_REVERTED_APPEND_COUNT_MAX:]).encode()
-    transaction.updates[format_generation_key(array.path)] = memoryview(value)
-
-
-async def resize_arrays(
-    resizes: Sequence[Resize], regions: Sequence[AppendedRegion] = (), reverted_epoch: int | None = None
-) -> int:
-    """Change the shapes of arrays of one store in one commit, and return its epoch.
-
-    That commit also makes `regions` visible. With `reverted_epoch`, it reverts the append that committed at that epoch.
-    """
+async def resize_arrays(resizes: Sequence[Resize], regions: Sequence[AppendedRegion] = ()) -> int:
+    """Change the shapes of arrays of one store in one commit, which makes `regions` visible, and return its epoch."""
     attempt_indexes = itertools.count()
     shrinks = [resize for resize in resizes if any(np.less(resize.shape, resize.array.shape))]
 
@@ -240,10 +228,7 @@ async def resize_arrays(
         for stored, resize in zip(arrays, resizes, strict=True):
             await stored._save_metadata(stored.metadata.update_shape(resize.shape))
         for array, shape, deletes_chunks in shrinks:
-            if reverted_epoch is None:
-                transaction.updates[format_generation_key(array.path)] = None
-            else:
-                await _fence_append(transaction, array, reverted_epoch)
+            transaction.updates[format_generation_key(array.path)] = None
             if deletes_chunks:
                 outer_shape = tuple(map(max, array.shape, outer_shapes.get(array.path) or array.shape))
                 transaction.updates |= ShapeMarker(outer_shape, is_appending=False).build_update(array.path)
@@ -301,11 +286,11 @@ async def _validate_assignment(array: AsyncArray[Any], indexer: Any) -> Assignme
     """Refuse a selection outside the stored shape. Return the conditions under which it stays inside."""
     store, key = get_conditional_store(array.store_path), format_generation_key(array.path)
     (epoch,) = await asyncio.to_thread(store._read_epochs, [key])
-    if (append_epoch := current_append_epoch.get()) and append_epoch in await _read_reverted_epochs(store, array.path):
-        raise StaleHandleError(f"the append to Zarr array {array.name!r} at epoch {append_epoch} has been reverted")
+    if (expected_epoch := append_generation.get()) is not None:
+        check_generation(array, epoch, expected_epoch)
     async with open_transaction(store) as transaction:
         stored = await _reload_metadata(transaction, array)
-        if any(np.less(stored.shape, array.shape)) and _exceeds_shape(indexer, stored):
+        if expected_epoch is None and any(np.less(stored.shape, array.shape)) and _exceeds_shape(indexer, stored):
             raise _build_stale_handle_error(array, stored)
         if epoch is None:
             transaction.conditions[key], transaction.updates[key] = None, memoryview(b"")

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from zarr import AsyncArray
 
-from epochstore._zarr_transactions import Transaction, format_shape_marker_key
+from epochstore._zarr_transactions import Transaction, format_generation_key, format_shape_marker_key
 from epochstore._zarr_updates import Updates
 
 # An append that has committed nothing for this long is fenced, and starts again if its process is alive.
@@ -35,6 +35,10 @@ class ShapeMarker(NamedTuple):
     def build_update(self, path: str) -> Updates:
         """Return the update that stores this marker for the array at `path`."""
         return {format_shape_marker_key(path): memoryview(json.dumps(self).encode())}
+
+    def build_fence(self, path: str) -> Updates:
+        """Return the updates that refuse the further writes of this marker's append to the array at `path`."""
+        return self._replace(is_appending=False).build_update(path) | {format_generation_key(path): None}
 
 
 def copy_with_shape(array: AsyncArray[Any], shape: tuple[int, ...]) -> AsyncArray[Any]:
@@ -55,11 +59,11 @@ async def read_outer_shape(transaction: Transaction, path: str) -> tuple[int, ..
         if not marker.is_appending:
             transaction.conditions[key] = epoch
             return tuple(marker.outer_shape)
-        if time.monotonic() < deadline:
+        if time.monotonic() < deadline and epoch != transaction.expired_marker_epoch:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         else:
-            update = marker._replace(is_appending=False).build_update(path)
-            await asyncio.to_thread(store._commit_blobs, {key: epoch}, update)
+            transaction.expired_marker_epoch = epoch
+            await asyncio.to_thread(store._commit_blobs, {key: epoch}, marker.build_fence(path))
     transaction.conditions[key] = None
     return None
 

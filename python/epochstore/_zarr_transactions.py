@@ -70,6 +70,8 @@ class Transaction:
         self.marker: Updates | None = None
         # If set, an update under `marker` that has a condition is not buffered, which shortens its conflict window.
         self.flushes_conditional_updates = False
+        # The epoch of the last shape marker that has timed out. The markers of one append share their epoch.
+        self.expired_marker_epoch: int | None = None
         self.deleted_directories: list[str] = []
         self.exit_stack = contextlib.AsyncExitStack()
         # Closed by each commit, and at the end.
@@ -169,7 +171,7 @@ def decode_key(key: bytes) -> str:
 def format_generation_key(path: str) -> str:
     """Return the key whose version every assignment to an array requires.
 
-    Shrinking or deleting the array removes the key. Reverting an append adds that append's epoch to its value.
+    Shrinking or deleting the array removes the key, and so does fencing an append.
     """
     return f"{INTERNAL_PREFIX}g{path}"
 

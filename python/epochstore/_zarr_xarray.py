@@ -3,47 +3,62 @@
 xarray resizes and writes one variable after another. A call that fails between two would leave them with different
 lengths, and every later record at different indexes.
 
-Values in memory become visible with that commit. Dask's tasks write theirs after it, so their failure reverts it.
+The values become visible with that commit, so it follows Dask's tasks. With `compute=False` it precedes them, because
+xarray promises to store the metadata at once, and programs then fill the records by region writes.
 """
 
 from __future__ import annotations
 
+import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Iterator
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 import zarr
 from xarray.backends.common import ArrayWriter
-from xarray.backends.zarr import DIMENSION_KEY
 from xarray.backends.zarr import ZarrStore as XarrayStore
 from xarray.namedarray.pycompat import is_chunked_array
 from zarr.core.sync import sync
 
+from epochstore._process import run_cleanup
+from epochstore._zarr_appends import DistributedAppend
 from epochstore._zarr_calls import set_context
 from epochstore._zarr_hooks import Method, wrap_method
-from epochstore._zarr_metadata import AppendedRegion, Resize, current_append_epoch, deferred_resizes, resize_arrays
+from epochstore._zarr_metadata import AppendedRegion, Resize, append_generation, deferred_resizes, resize_arrays
 from epochstore._zarr_shapes import copy_with_shape
-from epochstore._zarr_transactions import StaleHandleError, retry_conflicts
+from epochstore._zarr_transactions import retry_conflicts
 from epochstore._zarr_updates import is_conditional
 
 
 class _AppendTarget(zarr.Array):  # type: ignore[type-arg]
     """Repeats an assignment after a conflict, because the next append's region may begin in the same chunk."""
 
-    append_epoch: int | None = None
+    generation: int | None = None
 
     def __setitem__(self, selection: Any, value: Any) -> None:
-        with set_context(current_append_epoch, self.append_epoch):
+        with set_context(append_generation, self.generation):
             sync(retry_conflicts(functools.partial(self._async_array.setitem, selection, value)))
 
 
-class _RevertibleTargets(list[Any]):
+class _DeferredAppend(NamedTuple):
+    """The append to one group, which `ArrayWriter.sync` performs because it has Dask values."""
+
+    store: Any
+    resizes: list[Resize]
+    regions: list[AppendedRegion]
+    """The values in memory."""
+    writes: list[tuple[Any, _AppendTarget, Any]]
+    """The arguments of `ArrayWriter.add` for Dask values, and for the variables that are not resized."""
+
+
+class _DeferredTargets(list[Any]):
     """The `targets` of an append's `ArrayWriter`, whose slots admit no further attribute."""
 
-    def __init__(self, targets: list[Any], revert_append: Callable[[], None]) -> None:
+    def __init__(self, targets: list[Any], append: _DeferredAppend) -> None:
         super().__init__(targets)
-        self.revert_append = revert_append
+        # The groups of a `DataTree` share one writer.
+        self.appends: list[_DeferredAppend] = [*getattr(targets, "appends", ()), append]
 
 
 def _set_variables(
@@ -84,25 +99,45 @@ def _append_records(store: Any, writer: Any, resizes: list[Resize], writes: list
             regions.append(AppendedRegion(target._async_array, region, source))
         else:
             later_writes.append((source, _AppendTarget(target._async_array), region))
-    epoch = sync(resize_arrays(resizes, regions)) if resizes else None
-    for source, target, region in later_writes:
-        target.append_epoch = epoch
-        writer.add(source, target, region)
-    if epoch is not None:
-        known_names = {*store.array_keys(), *(target.basename for _, target, _ in writes)}
-        revert_append = functools.partial(_revert_append, store, resizes, epoch, known_names)
-        writer.targets = _RevertibleTargets(writer.targets, revert_append)
+    if any(target.path in resized_paths for _, target, _ in later_writes):
+        writer.targets = _DeferredTargets(writer.targets, _DeferredAppend(store, resizes, regions, later_writes))
+        return
+    if resizes:
+        sync(resize_arrays(resizes, regions))
+    for write in later_writes:
+        writer.add(*write)
 
 
-def _revert_append(store: Any, resizes: list[Resize], epoch: int, known_names: set[str]) -> None:
-    group = store.zarr_group
-    stored = sync(zarr.AsyncGroup.open(group.store_path, group.metadata.zarr_format, use_consolidated=False))
-    for name, member in zarr.Group(stored).arrays():
-        dimensions: Any = getattr(member.metadata, "dimension_names", None) or member.attrs.get(DIMENSION_KEY, ())
-        if name not in known_names and store._append_dim in dimensions:
-            raise StaleHandleError(f"another writer has added Zarr array {member.name!r} along {store._append_dim!r}")
-    shrinks = [Resize(copy_with_shape(array, shape), array.shape, deletes_chunks=True) for array, shape, _ in resizes]
-    sync(resize_arrays(shrinks, reverted_epoch=epoch))
+@contextlib.contextmanager
+def _open_append(deferred: _DeferredAppend) -> Iterator[None]:
+    """Enclose `deferred.writes`, and commit the shapes unless the block raises."""
+    append = DistributedAppend(deferred.resizes)
+
+    def abort_writes() -> None:
+        # After a failure here, the next change of a shape clears the values.
+        with contextlib.suppress(Exception):
+            sync(append.abort_writes())
+
+    try:
+        sync(append.store_markers())
+        for _, target, _ in deferred.writes:
+            target.generation = append.generations.get(target.path)
+        for array, region, values in deferred.regions:
+            target = _AppendTarget(array)
+            target.generation = append.generations[array.path]
+            target[region] = values
+        yield
+        sync(append.commit_shapes())
+    except BaseException:
+        append.stop_renewal()
+        if append.generations:
+            run_cleanup(abort_writes)
+        raise
+    append.stop_renewal()
+    _update_consolidation(deferred.store)
+
+
+def _update_consolidation(store: Any) -> None:
     if store._consolidate_on_close:
         zarr.consolidate_metadata(store.zarr_group.store, zarr_format=store.zarr_group.metadata.zarr_format)
     _update_unused_consolidation(store)
@@ -117,17 +152,19 @@ def _update_unused_consolidation(store: Any) -> None:
             zarr.consolidate_metadata(group.store_path, zarr_format=3)
 
 
-def _run_chunked_writes(original: Method, writer: Any, *arguments: Any, **options: Any) -> Any:
-    targets = writer.targets
-    try:
-        return original(writer, *arguments, **options)
-    except Exception as error:
-        if isinstance(targets, _RevertibleTargets):
-            try:
-                targets.revert_append()
-            except Exception as revert_error:
-                error.add_note(f"The appended records may remain, with fill values: {revert_error}")
-        raise
+def _run_chunked_writes(original: Method, writer: Any, compute: bool = True, *arguments: Any, **options: Any) -> Any:
+    with contextlib.ExitStack() as stack:
+        # One order of the groups prevents a deadlock between two appends to a `DataTree`.
+        for deferred in sorted(getattr(writer.targets, "appends", ()), key=lambda item: item.store.zarr_group.path):
+            if compute:
+                stack.enter_context(_open_append(deferred))
+            else:
+                sync(resize_arrays(deferred.resizes, deferred.regions))
+                _update_consolidation(deferred.store)
+            for write in deferred.writes:
+                writer.add(*write)
+        writer.targets = [*writer.targets]
+        return original(writer, compute, *arguments, **options)
 
 
 wrap_method(XarrayStore, "set_variables", _set_variables)

@@ -22,6 +22,7 @@ from zarr.core.buffer import cpu
 import epochstore
 from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates
 from epochstore.zarr_store import ZarrStore
+from local_pool import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 LAYOUTS = [{"chunks": (2,)}, {"chunks": (1,), "shards": (2,)}, {"chunks": (2,), "zarr_format": 2}]
@@ -362,9 +363,68 @@ def test_failed_dask_append_keeps_later_records(store: ZarrStore, is_replaced: b
         raise_outage()
 
     build_records([1]).to_zarr(store)
-    with pytest.raises(epochstore.UnavailableError, match="records may remain"):
+    with pytest.raises(epochstore.UnavailableError, match="injected"):
         build_lazy_records([2], append_and_fail).to_zarr(store, append_dim="time")
-    assert zarr.open_array(store, path="a")[-1] == 3
+    assert read_after_growth(store) == [1, 3]
+
+
+@pytest.mark.parametrize("store", ["container"], indirect=True)
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_dask_append_without_cleanup_adds_all_records_or_none(store: ZarrStore, layout: dict[str, Any]) -> None:
+    def commit_until_outage(*arguments: Any) -> int:
+        if next(remaining_counts) <= 0:
+            raise_outage()
+        return original(*arguments)
+
+    original, encoding = ZarrStore._commit_blobs, dict(layout)
+    options: dict[str, Any] = {"zarr_format": encoding.pop("zarr_format", 3), "consolidated": False}
+    for commit_count in itertools.count():
+        build_records([1]).to_zarr(store, mode="w", encoding={"a": encoding}, **options)
+        remaining_counts, expected = itertools.count(commit_count, -1), [1]
+        with pytest.MonkeyPatch.context() as patch, contextlib.suppress(epochstore.UnavailableError):
+            patch.setattr(ZarrStore, "_commit_blobs", commit_until_outage)
+            build_records([2, 3, 4]).chunk(time=(1, 2)).to_zarr(store, append_dim="time", **options)
+            expected = [1, 2, 3, 4]
+        assert zarr.open_array(store, path="time")[:].tolist() == read_after_growth(store) == expected
+        if expected != [1]:
+            break
+
+
+@pytest.mark.parametrize("paused_key", ["a/c/1", "a/zarr.json"])
+def test_fenced_dask_append_stores_nothing(store: ZarrStore, monkeypatch: pytest.MonkeyPatch, paused_key: str) -> None:
+    def fence_and_commit(store: ZarrStore, conditions: Any, updates: Any) -> int:
+        if paused_key in updates and next(write_indexes) == 0:
+            with concurrent.futures.ThreadPoolExecutor(1) as threads:
+                threads.submit(array.resize, 1).result()
+        return original(store, conditions, updates)
+
+    build_records([1]).to_zarr(store)
+    original, write_indexes, array = ZarrStore._commit_blobs, itertools.count(), zarr.open_array(store, path="a")
+    monkeypatch.setattr(ZarrStore, "_commit_blobs", fence_and_commit)
+    with pytest.raises(epochstore.ConditionFailedError, match="reverted"):
+        build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
+    assert zarr.open_array(store, path="time")[:].tolist() == read_after_growth(store) == [1]
+
+
+def test_dask_append_renews_its_markers(store: ZarrStore) -> None:
+    def wait_for_renewal(block: Any) -> Any:
+        keys = [_zarr_transactions.format_shape_marker_key("a")]
+        initial_epochs = store._read_epochs(keys)
+        wait_until(lambda: store._read_epochs(keys) != initial_epochs)
+        return block
+
+    build_records([1]).to_zarr(store)
+    build_lazy_records([2], wait_for_renewal).to_zarr(store, append_dim="time")
+    assert xarray.open_zarr(store).equals(build_records([1, 2]))
+
+
+def test_delayed_appends_store_their_shapes_at_once(store: ZarrStore) -> None:
+    build_records([1]).to_zarr(store)
+    tasks = [build_lazy_records([value], np.copy).to_zarr(store, append_dim="time", compute=False) for value in (2, 3)]
+    assert xarray.open_zarr(store)["time"].values.tolist() == [1, 2, 3]
+    for task in tasks:
+        task.compute()
+    assert xarray.open_zarr(store).equals(build_records([1, 2, 3]))
 
 
 @pytest.mark.parametrize("version", ["3.1.2", "3.2.0"])
@@ -424,13 +484,13 @@ def test_append_stores_the_variable_that_it_creates(store: ZarrStore, is_lazy: b
 @pytest.mark.parametrize("zarr_format", [2, 3])
 def test_failed_dask_append_stays_aligned_with_a_later_variable(store: ZarrStore, zarr_format: int) -> None:
     def add_variable_and_fail(block: Any) -> None:
-        xarray.Dataset({"b": ("time", [1, 2])}).to_zarr(store, mode="a")
+        xarray.Dataset({"b": ("time", zarr.open_array(store, path="time")[:])}).to_zarr(store, mode="a")
         raise_outage()
 
     build_records([1]).to_zarr(store, zarr_format=zarr_format)
-    with pytest.raises(epochstore.UnavailableError, match="records may remain"):
+    with pytest.raises(epochstore.UnavailableError, match="injected"):
         build_lazy_records([2], add_variable_and_fail).to_zarr(store, append_dim="time")
-    assert xarray.open_zarr(store).sizes == {"time": 2}
+    assert xarray.open_zarr(store).sizes == {"time": 1}
 
 
 def test_assignments_do_not_starve_a_dataset_append(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
