@@ -84,14 +84,45 @@ def _map_marker_keys(store: ConditionalStore, path: str) -> dict[str, tuple[Cond
     return {format_deletion_marker_key(directory): location for directory, location in directories.items()}
 
 
+def _find_enclosing_deletions(store: ConditionalStore, path: str) -> list[tuple[ConditionalStore, str, int]]:
+    """Return the store, the path in it and the marker's epoch of each unfinished deletion of `path` or an ancestor."""
+    locations = _map_marker_keys(store, path)
+    epochs = zip(locations.values(), store._read_epochs([*locations]), strict=True)
+    return [(*location, epoch) for location, epoch in epochs if epoch is not None]
+
+
 async def finish_enclosing_deletions(store: ConditionalStore, path: str) -> bool:
     """Finish the deletions of `path` and its ancestors, and return whether there was one."""
-    locations = _map_marker_keys(store, path)
-    epochs = await asyncio.to_thread(store._read_epochs, [*locations])
-    for location, epoch in zip(locations.values(), epochs, strict=True):
-        if epoch is not None:
-            await _remove_garbage(*location)
-    return any(epoch is not None for epoch in epochs)
+    deletions = await asyncio.to_thread(_find_enclosing_deletions, store, path)
+    for outer_store, deleted_path, _ in deletions:
+        await _remove_garbage(outer_store, deleted_path)
+    return bool(deletions)
+
+
+def is_deleted_document(store: ConditionalStore, key: str, epoch: int) -> bool:
+    """Return whether `key`, last written at `epoch`, is a document that has exceeded the first commit of a deletion."""
+    if posixpath.basename(key) not in _DOCUMENT_NAMES:
+        return False
+    for outer_store, path, marker_epoch in _find_enclosing_deletions(store, posixpath.dirname(key)):
+        outer_key = store._format_outer_key(outer_store, key)
+        keys = [*{outer_key, *_list_enclosing_documents(path, posixpath.dirname(outer_key))}]
+        if (
+            epoch <= marker_epoch
+            and outer_key in _exclude_restored_keys(outer_store, marker_epoch, keys)
+            and _exclude_moved_keys(outer_store, path, marker_epoch, {outer_key: epoch})
+        ):
+            return True
+    return False
+
+
+def _list_enclosing_documents(deleted_path: str, directory: str) -> list[str]:
+    """Return the possible keys of the documents of `directory`, and of its ancestors up to `deleted_path`."""
+    paths = [path for path in _list_directories(f"{directory}/") if len(path) >= len(deleted_path)]
+    return [posixpath.join(path, name) for path in paths for name in _NODE_DOCUMENT_NAMES]
+
+
+def _list_directories(key: str) -> list[str]:
+    return ["", *(key[:index] for index, character in enumerate(key) if character == "/")]
 
 
 async def _remove_garbage(store: ConditionalStore, path: str) -> None:
@@ -123,10 +154,6 @@ def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[s
 
     Creating a node finishes the deletion first, so such a document is from a file copy, which may skip existing files.
     """
-
-    def list_directories(key: str) -> list[str]:
-        return ["", *(key[:index] for index, character in enumerate(key) if character == "/")]
-
     documents = [key for key in keys if posixpath.basename(key) in _NODE_DOCUMENT_NAMES]
     restored_paths = {
         posixpath.dirname(key)
@@ -136,13 +163,13 @@ def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[s
     }
     if not restored_paths:
         return keys
-    documents = [key for key in documents if not restored_paths.isdisjoint(list_directories(key))]
+    documents = [key for key in documents if not restored_paths.isdisjoint(_list_directories(key))]
     node_paths = {*map(posixpath.dirname, documents)}
     array_paths = {posixpath.dirname(key) for key in documents if _is_array_document(store, key)}
     return [
         key
         for key in keys
-        if posixpath.dirname(key) not in node_paths and array_paths.isdisjoint(list_directories(key))
+        if posixpath.dirname(key) not in node_paths and array_paths.isdisjoint(_list_directories(key))
     ]
 
 

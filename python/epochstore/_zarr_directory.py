@@ -102,6 +102,9 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
             directories.append(("../" * (len(names) - name_count), store))
         return directories
 
+    def _format_outer_key(self, outer_store: DirectoryStore, key: str) -> str:
+        return decode_key(self._format_path(encode_key(key)).removeprefix(outer_store._root).strip(b"/"))
+
     def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
         if not key:
             return None

@@ -77,6 +77,10 @@ class ConditionalStore(Store):
         """Return each directory above the store's root, outermost first, as a relative path and as a store."""
         return []
 
+    def _format_outer_key(self, outer_store: Any, key: str) -> str:
+        """Return the name of `key` in `outer_store`, which is this store or one of `_list_outer_directories`."""
+        return key
+
     def _remove_empty_directories(self, path: str) -> None:
         """Finish the deletion of `path`, if the store has directories."""
 

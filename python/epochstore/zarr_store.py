@@ -31,7 +31,7 @@ from zarr.storage import StorePath
 from epochstore import _native
 from epochstore._arguments import check_integer
 from epochstore._zarr_calls import guard_write, record_version
-from epochstore._zarr_deletion import begin_deletion, delete_directory
+from epochstore._zarr_deletion import begin_deletion, delete_directory, is_deleted_document
 from epochstore._zarr_metadata import current_assignment
 from epochstore._zarr_transactions import INTERNAL_PREFIX, decode_key, encode_key, find_transaction
 from epochstore._zarr_updates import (
@@ -142,7 +142,8 @@ class ZarrStore(ConditionalStore):
         return values
 
     async def exists(self, key: str) -> bool:
-        return await asyncio.to_thread(self._read_blob, key, 0, 0) is not None
+        blob = await asyncio.to_thread(self._read_blob, key, 0, 0)
+        return blob is not None and not await asyncio.to_thread(is_deleted_document, self, key, blob.epoch)
 
     async def getsize(self, key: str) -> int:
         blob = await asyncio.to_thread(self._read_blob, key, 0, 0)
@@ -229,7 +230,9 @@ class ZarrStore(ConditionalStore):
         record_version(write_epoch)
         if transaction := find_transaction(self):
             transaction.conditions.setdefault(key, write_epoch)
-        return None if blob is None else (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
+        if blob is None or is_deleted_document(self, key, blob.epoch):
+            return None
+        return (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
 
     def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
         with self._report_deleted_container():

@@ -510,3 +510,17 @@ def test_assignments_do_not_starve_a_dataset_append(store: ZarrStore, monkeypatc
     monkeypatch.setattr(_zarr_transactions.Transaction, "add_update", assign_and_add_update)
     records.to_zarr(store, append_dim="time")
     assert read_after_growth(store) == [assigned_values[-1], 1]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_unfinished_deletion_hides_all_its_arrays(store: ZarrStore, zarr_format: Any) -> None:
+    paths = [f"group/{index}" for index in range(4)]
+    for path in [*paths, "group2/0"]:
+        zarr.create_array(store, name=path, data=np.ones(2), zarr_format=zarr_format)
+    with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+        asyncio.run(store.delete_dir("group"))
+    for path in paths:
+        with pytest.raises(FileNotFoundError):
+            zarr.open_array(store, path=path, mode="r")
+    assert zarr.open_array(store, path="group2/0", mode="r")[:].all()
+    assert not zarr.create_array(store, name=paths[-1], shape=2, dtype="f8", zarr_format=zarr_format)[:].any()

@@ -135,3 +135,14 @@ def test_deletion_keeps_a_directory_that_was_moved_in_later(run: epochstore.Run)
     FileSystem(run).mv("staging/result", "data.zarr/result", recursive=True)
     assert open_group(run)["result"][:].tolist() == [0, 1, 2, 3]
     assert not FileSystem(run).exists("data.zarr/a")
+
+
+def test_deletion_above_a_url_hides_only_its_own_arrays(run: epochstore.Run) -> None:
+    open_group(run, "staging").create_array("result", data=np.arange(4))
+    open_group(run).create_array("x/y/z/deleted", data=np.arange(4))
+    interrupt_deletion(run)
+    FileSystem(run).mv("staging", "data.zarr/moved", recursive=True)
+    assert FileSystem(run).exists("data.zarr/x/y/z/zarr.json")
+    with pytest.raises(FileNotFoundError):
+        open_group(run, "data.zarr/x/y/z", "r")
+    assert open_group(run, "data.zarr/moved", "r")["result"][:].tolist() == [0, 1, 2, 3]
