@@ -18,6 +18,11 @@ from epochstore.errors import FencedError
 
 ValueT = TypeVar("ValueT")
 
+# The character after `INTERNAL_PREFIX`, in the order of the markers that store these keys in a directory.
+INTERNAL_KINDS = "gsd"
+ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")
+NODE_DOCUMENT_NAMES = (*ARRAY_DOCUMENT_NAMES, ".zgroup")
+
 # The versions that the requests of the current shard read have seen. `None` stands for a missing shard.
 read_versions: ContextVar[set[int | None] | None] = ContextVar("read_versions", default=None)
 # One event per enclosing call, which is set when that call raises.

@@ -8,10 +8,12 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import json
 import posixpath
 from collections.abc import Iterator
 
+from epochstore._zarr_calls import ARRAY_DOCUMENT_NAMES, NODE_DOCUMENT_NAMES
 from epochstore._zarr_transactions import (
     CommitSize,
     Transaction,
@@ -24,9 +26,7 @@ from epochstore._zarr_transactions import (
 from epochstore._zarr_updates import ConditionalStore, Conditions, Updates
 from epochstore.errors import Error, NoSpaceError, OutcomeUnknownError
 
-_ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")
-_NODE_DOCUMENT_NAMES = (*_ARRAY_DOCUMENT_NAMES, ".zgroup")
-_DOCUMENT_NAMES = (*_NODE_DOCUMENT_NAMES, ".zattrs", ".zmetadata")
+_DOCUMENT_NAMES = (*NODE_DOCUMENT_NAMES, ".zattrs", ".zmetadata")
 
 
 async def delete_directory(store: ConditionalStore, path: str) -> None:
@@ -99,6 +99,13 @@ async def finish_enclosing_deletions(store: ConditionalStore, path: str) -> bool
     return bool(deletions)
 
 
+async def remove_deleted_keys(store: ConditionalStore) -> None:
+    """Remove the garbage of the unfinished deletions that enclose `store`, but none outside it."""
+    for outer_store, path, epoch in await asyncio.to_thread(_find_enclosing_deletions, store, ""):
+        directory = store._format_outer_key(outer_store, "")
+        await retry_conflicts(functools.partial(_remove_older_keys, outer_store, path, epoch, {}, directory))
+
+
 def is_deleted_document(store: ConditionalStore, key: str, epoch: int) -> bool:
     """Return whether `key`, last written at `epoch`, is a document that has exceeded the first commit of a deletion."""
     if posixpath.basename(key) not in _DOCUMENT_NAMES:
@@ -118,7 +125,7 @@ def is_deleted_document(store: ConditionalStore, key: str, epoch: int) -> bool:
 def _list_enclosing_documents(deleted_path: str, directory: str) -> list[str]:
     """Return the possible keys of the documents of `directory`, and of its ancestors up to `deleted_path`."""
     paths = [path for path in _list_directories(f"{directory}/") if len(path) >= len(deleted_path)]
-    return [posixpath.join(path, name) for path in paths for name in _NODE_DOCUMENT_NAMES]
+    return [posixpath.join(path, name) for path in paths for name in NODE_DOCUMENT_NAMES]
 
 
 def _list_directories(key: str) -> list[str]:
@@ -138,15 +145,21 @@ async def _remove_garbage(store: ConditionalStore, path: str) -> None:
     await asyncio.to_thread(store._remove_empty_directories, path)
 
 
-async def _remove_older_keys(store: ConditionalStore, path: str, epoch_max: int, conditions: Conditions) -> None:
+async def _remove_older_keys(
+    store: ConditionalStore, path: str, epoch_max: int, conditions: Conditions, subdirectory: str = ""
+) -> None:
+    """Remove the garbage below the deleted `path`, or only that below `subdirectory`."""
+
     def remove_keys(keys: list[str]) -> None:
-        for batch in _split_keys(_exclude_restored_keys(store, epoch_max, keys)):
+        outer_documents = {*_list_enclosing_documents(path, subdirectory)}.difference(keys) if subdirectory else set()
+        keys = _exclude_restored_keys(store, epoch_max, [*outer_documents, *keys])
+        for batch in _split_keys([key for key in keys if key not in outer_documents]):
             epochs = zip(batch, store._read_epochs(batch), strict=True)
             garbage: Conditions = {key: epoch for key, epoch in epochs if epoch is not None and epoch <= epoch_max}
             if garbage := _exclude_moved_keys(store, path, epoch_max, garbage):
                 store._commit_blobs(conditions | garbage, _build_removals([*garbage]))
 
-    await asyncio.to_thread(remove_keys, await _list_keys(store, path))
+    await asyncio.to_thread(remove_keys, await _list_keys(store, subdirectory or path))
 
 
 def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[str]) -> list[str]:
@@ -154,7 +167,7 @@ def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[s
 
     Creating a node finishes the deletion first, so such a document is from a file copy, which may skip existing files.
     """
-    documents = [key for key in keys if posixpath.basename(key) in _NODE_DOCUMENT_NAMES]
+    documents = [key for key in keys if posixpath.basename(key) in NODE_DOCUMENT_NAMES]
     restored_paths = {
         posixpath.dirname(key)
         for batch in _split_keys(documents)
@@ -174,7 +187,7 @@ def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[s
 
 
 def _is_array_document(store: ConditionalStore, key: str) -> bool:
-    if posixpath.basename(key) not in _ARRAY_DOCUMENT_NAMES or (blob := store._read_blob(key, 0, None)) is None:
+    if posixpath.basename(key) not in ARRAY_DOCUMENT_NAMES or (blob := store._read_blob(key, 0, None)) is None:
         return False
     try:
         document = json.loads(blob.data)
@@ -212,5 +225,5 @@ def _split_keys(keys: list[str]) -> Iterator[list[str]]:
 
 
 def _build_removals(keys: list[str]) -> Updates:
-    paths = [posixpath.dirname(key) for key in keys if posixpath.basename(key) in _ARRAY_DOCUMENT_NAMES]
+    paths = [posixpath.dirname(key) for key in keys if posixpath.basename(key) in ARRAY_DOCUMENT_NAMES]
     return dict.fromkeys([*keys, *map(format_generation_key, paths), *map(format_shape_marker_key, paths)])

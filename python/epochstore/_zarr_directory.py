@@ -9,11 +9,16 @@ import errno
 import os
 import posixpath
 from collections.abc import AsyncIterator, Hashable, Iterator, Sequence
+from typing import cast
 
+from zarr.abc.store import Store
+from zarr.core.sync import sync
 from zarr.storage import FsspecStore
 
 from epochstore._open_files import STAGED_NAME_PATTERN
-from epochstore._zarr_transactions import INTERNAL_KINDS, INTERNAL_PREFIX, decode_key, encode_key
+from epochstore._zarr_calls import INTERNAL_KINDS
+from epochstore._zarr_deletion import remove_deleted_keys
+from epochstore._zarr_transactions import INTERNAL_PREFIX, decode_key, encode_key
 from epochstore._zarr_updates import Blob, Conditions, Updates
 from epochstore.errors import InvalidArgumentError
 from epochstore.files import FileSystem
@@ -129,3 +134,12 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
 
     def _format_path(self, key: bytes) -> bytes:
         return self._root + b"/" + key
+
+
+def remove_deleted_files(file_system: FileSystem, path: str) -> None:
+    """Remove the files below the directory `path` that an unfinished deletion has left."""
+    store = FsspecStore.__new__(FsspecStore)
+    Store.__init__(store)
+    store.fs, store.path = file_system, path
+    DirectoryStore.convert_store(store, file_system)
+    sync(remove_deleted_keys(cast(DirectoryStore, store)))

@@ -18,8 +18,6 @@ from epochstore.errors import ConditionFailedError
 
 # A Unicode noncharacter that sorts last. Listings omit the keys that start with it.
 INTERNAL_PREFIX = "\U0010ffff"
-# The character after that prefix, in the order of the markers that store these keys in a directory.
-INTERNAL_KINDS = "gsd"
 
 # Every conflict means that another writer has succeeded, so this bounds only starvation.
 _ATTEMPT_COUNT_MAX = 200

@@ -18,6 +18,7 @@ import shutil
 import sys
 from collections.abc import Iterator
 from datetime import UTC, datetime
+from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec import AbstractFileSystem, register_implementation
@@ -36,7 +37,7 @@ from epochstore._file_mappers import is_mapper_call
 from epochstore._file_moves import move_paths, pair_paths
 from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
 from epochstore._process import Handle, run_cleanup
-from epochstore._zarr_calls import guard_write, record_version
+from epochstore._zarr_calls import INTERNAL_KINDS, NODE_DOCUMENT_NAMES, guard_write, record_version
 from epochstore.container import Container
 from epochstore.errors import (
     EpochReclaimedError,
@@ -344,6 +345,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
+            self._prepare_zarr_copy(self, path1, path2)
         elif self._strip_protocol(path1) != self._strip_protocol(path2):
             with self.open(path1, "rb") as source, self._open_replacement(path2, "overwrite") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)
@@ -410,6 +412,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         if os.path.isdir(lpath):
             self.makedirs(rpath, exist_ok=mode != "create")
+            self._prepare_zarr_copy(LocalFileSystem(), lpath, rpath)
             return
         with open(lpath, "rb") as source, self._open_replacement(rpath, mode, **options) as target:
             callback.set_size(os.fstat(source.fileno()).st_size)
@@ -479,6 +482,16 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         if mode == "rb" and options.get("cache_type"):
             return CachedFile(File(self, path, mode), **options)
         return File(self, path, mode) if autocommit or mode == "rb" else StagedFile(self, path, mode)
+
+    def _prepare_zarr_copy(self, source_system: AbstractFileSystem, source: str, target: str) -> None:
+        """Keep the copy of a Zarr node's directory from inheriting the chunks of an unfinished deletion."""
+        path = PurePosixPath(self._strip_protocol(target))
+        if source_system is self and PurePosixPath(self._strip_protocol(source)).is_relative_to(path):
+            return
+        markers = [(os.fsencode(directory), INTERNAL_KINDS.index("d")) for directory in (path, *path.parents)]
+        documents = [posixpath.join(source, name) for name in NODE_DOCUMENT_NAMES]
+        if any(self._get_native().read_versions(markers)) and any(map(source_system.isfile, documents)):
+            importlib.import_module("epochstore._zarr_directory").remove_deleted_files(self, str(path))
 
     def _find_kind(self, path: str) -> str | None:
         try:

@@ -7,6 +7,7 @@ import os
 import pickle
 import subprocess
 import sys
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -146,3 +147,36 @@ def test_deletion_above_a_url_hides_only_its_own_arrays(run: epochstore.Run) -> 
     with pytest.raises(FileNotFoundError):
         open_group(run, "data.zarr/x/y/z", "r")
     assert open_group(run, "data.zarr/moved", "r")["result"][:].tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_copied_array_omits_deleted_chunks(run: epochstore.Run, tmp_path: Path, is_upload: bool) -> None:
+    file_system = FileSystem(run)
+    source = zarr.open_group(tmp_path) if is_upload else open_group(run, "source")
+    source.create_array("b", shape=12, dtype="u1", chunks=(1,), fill_value=0)[11] = 2
+    file_system.pipe_file("data.zarr/x/y/z/c/0", b"1")
+    interrupt_deletion(run)
+    if is_upload:
+        file_system.put(f"{tmp_path}/b/", "data.zarr/a/b", recursive=True)
+    else:
+        file_system.copy("source/b/", "data.zarr/a/b", recursive=True)
+    # A restore of another array may have skipped this file.
+    assert file_system.exists("data.zarr/x/y/z/c/0")
+    array = zarr.open_array(f"epochstore://{run.name}/data.zarr/a/b", storage_options={"pool": run.pool.path})
+    assert array[:].tolist() == [0] * 11 + [2]
+
+
+@pytest.mark.xfail(reason="the same writes restore the deleted array", raises=AssertionError, strict=True)
+def test_array_written_as_files_omits_deleted_chunks(run: epochstore.Run) -> None:
+    open_group(run, "source").create_array("b", shape=12, dtype="u1", chunks=(1,), fill_value=0)
+    interrupt_deletion(run)
+    FileSystem(run).cp_file("source/b/zarr.json", "data.zarr/a/b/zarr.json")
+    assert not open_group(run, "data.zarr/a")["b"][:].any()
+
+
+@pytest.mark.xfail(reason="a copy has no markers", raises=AssertionError, strict=True)
+def test_copy_of_unfinished_deletion_omits_deleted_chunks(run: epochstore.Run) -> None:
+    interrupt_deletion(run)
+    FileSystem(run).copy("data.zarr", "copy.zarr", recursive=True)
+    array = open_group(run, "copy.zarr").create_array("a/b", shape=12, dtype="u1", chunks=(1,), fill_value=0)
+    assert not array[:].any()
