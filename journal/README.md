@@ -235,7 +235,7 @@ Models found these, as testers or by reading.
 - [fsspec-path-lists](bug-fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.
 - [fsspec-stale-line-loop](bug-fsspec-stale-line-loop.md): A loop over a binary file returned overwritten lines.
 - [fsspec-stale-readline](bug-fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
-- [fsspec-text-buffer](bug-fsspec-text-buffer.md): An fsspec file in text mode returns stale bytes (open).
+- [fsspec-text-buffer](bug-fsspec-text-buffer.md): An fsspec file in text mode returned stale bytes.
 - [fsspec-torn-line](bug-fsspec-torn-line.md): A long line of an fsspec file mixed two writes.
 - [full-quota-stops-aggregation](bug-full-quota-stops-aggregation.md): A full quota stopped aggregation.
 - [get-abandons-lease](bug-get-abandons-lease.md): A long get gave up its lease.

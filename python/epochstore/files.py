@@ -37,6 +37,7 @@ from epochstore._file_mappers import is_mapper_call
 from epochstore._file_moves import move_paths, pair_paths
 from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
 from epochstore._process import Handle, run_cleanup
+from epochstore._text_files import TextFile, is_readable_file
 from epochstore._zarr_calls import INTERNAL_KINDS, NODE_DOCUMENT_NAMES, guard_write, record_version
 from epochstore.container import Container
 from epochstore.errors import (
@@ -436,6 +437,8 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> Any:
         if compression is None or "b" not in mode or "r" in mode:
             file = super().open(path, mode, block_size, cache_options, compression, **options)
+            if isinstance(file, io.TextIOWrapper) and is_readable_file(file.buffer):
+                file = TextFile(file.detach(), options.get("encoding"), options.get("errors"), options.get("newline"))
             if isinstance(file, io.TextIOWrapper) and isinstance(file.buffer, File | CompressedWriter):
                 file.buffer.set_wrapper(file)
             return file

@@ -177,3 +177,25 @@ def test_exclusive_creation_through_a_cache_replaces_nothing(run: epochstore.Run
     with cache.open("result", "xb") as file:
         file.write(b"new")
     assert cache.cat("result") == b"new"
+
+
+@pytest.mark.parametrize("is_url", [False, True])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_text_buffer_expires(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch, is_url: bool, encoding: str) -> None:
+    def overwrite_lines(letter: str) -> None:
+        with tree.open("file", "r+b") as writer:
+            writer.write((f"ä{letter}\r\n" * 4).encode(encoding))
+
+    monkeypatch.setattr("epochstore._open_files._LINE_BUFFER_LIFETIME_SECONDS", 0)
+    tree = FileSystem(run)
+    tree.touch("file")
+    overwrite_lines("a")
+    url_file = fsspec.open(tree.unstrip_protocol("file"), "r", encoding=encoding, pool=run.pool.path)
+    with url_file if is_url else tree.open("file", "r", encoding=encoding) as reader:
+        assert next(reader) == "äa\n"
+        overwrite_lines("b")
+        assert (next(reader), reader.read(1)) == ("äb\n", "ä")
+        overwrite_lines("c")
+        assert reader.readline() == "c\n"
+        overwrite_lines("d")
+        assert reader.read() == "äd\n"
