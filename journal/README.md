@@ -383,7 +383,7 @@ Models found these, as testers or by reading.
 - [writer-count-of-processes](bug-writer-count-of-processes.md): The writer count took one process for two, or for none.
 - [wrong-server](bug-wrong-server.md): Another process answered in a server's place.
 - [xarray-assignments-starved-append](bug-xarray-assignments-starved-append.md): Assignments starved an xarray append.
-- [xarray-character-variable](bug-xarray-character-variable.md): A run with an `S1` variable may not open in xarray (open).
+- [xarray-character-variable](bug-xarray-character-variable.md): A run with an `S1` variable did not open in xarray.
 - [xarray-copies-share-lease](bug-xarray-copies-share-lease.md): Unpickled xarray datasets can lose their lease.
 - [xarray-failed-append](bug-xarray-failed-append.md): A failed xarray append left records of fill values.
 - [xarray-leases](bug-xarray-leases.md): Retention deleted the checkpoints of open datasets.

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -61,9 +61,16 @@ class LazyArray(BackendArray):
 
 
 def decode_groups(
-    checkpoint: Checkpoint, group_path: str, is_recursive: bool, options: Mapping[str, Any]
+    checkpoint: Checkpoint,
+    group_path: str,
+    is_recursive: bool,
+    options: Mapping[str, Any],
+    kept_dimensions: Collection[tuple[str, str]] = (),
 ) -> dict[str, DecodedGroup]:
-    """Return the group at `group_path` if it exists, and with `is_recursive` its descendants, by path."""
+    """Return the group at `group_path` if it exists, and with `is_recursive` its descendants, by path.
+
+    Characters are not concatenated along `kept_dimensions`, each a group's path and a dimension's name.
+    """
     variables = {variable.name: variable for variable in checkpoint.list_variables()}
     tree = build_tree(variables, checkpoint.attrs)
     if tree.data_model is None:
@@ -78,9 +85,14 @@ def decode_groups(
             name: _wrap_array(tree, array, variables[array.variable_names[0]].chunks)
             for name, array in group.arrays.items()
         }
+        # xarray keeps a dimension that a numeric variable has. No stored variable's name contains a slash.
+        placeholders = {
+            f"/{name}": xarray.Variable(name, np.empty(0)) for owner_path, name in kept_dimensions if owner_path == path
+        }
         decoded, attributes, coordinate_names = xarray.conventions.decode_cf_variables(
-            encoded, _convert_attributes(group.attributes), **options
+            encoded | placeholders, _convert_attributes(group.attributes), **options
         )
+        decoded = {name: variable for name, variable in decoded.items() if name not in placeholders}
         coordinate_names |= {name for name, variable in decoded.items() if variable.dims == (name,)}
         unlimited_names = {name for name, dimension in group.dimensions.items() if dimension["is_unlimited"]}
         groups[path] = DecodedGroup(

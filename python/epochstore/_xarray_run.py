@@ -78,6 +78,18 @@ def _list_indices(part: Any, length: int) -> Any:
     return range(length)[part] if isinstance(part, slice) else part
 
 
+def find_partly_concatenated_dimensions(checkpoints: Sequence[Mapping[str, DecodedGroup]]) -> set[tuple[str, str]]:
+    """Return the group's path and the name of each dimension that a character variable has lost in only some steps."""
+    concatenated, kept = set(), set()
+    for path, group in (item for groups in checkpoints for item in groups.items()):
+        for name, variable in group.variables.items():
+            if "char_dim_name" in variable.encoding:
+                concatenated.add((path, name, (*variable.dims, variable.encoding["char_dim_name"])))
+            else:
+                kept.add((path, name, variable.dims))
+    return {(path, str(dimensions[-1])) for path, _, dimensions in concatenated & kept}
+
+
 def stack_groups(steps: list[int], groups: list[DecodedGroup | None]) -> DecodedGroup:
     """Combine one group of each checkpoint, which is `None` where the checkpoint lacks it."""
     present = [group for group in groups if group]

@@ -14,7 +14,7 @@ from xarray.backends import BackendEntrypoint
 from epochstore._xarray_checkpoint import DecodedGroup, decode_groups
 from epochstore._xarray_dask import RunVariable
 from epochstore._xarray_leases import DatasetLeases, open_steps
-from epochstore._xarray_run import map_concurrently, stack_groups
+from epochstore._xarray_run import find_partly_concatenated_dimensions, map_concurrently, stack_groups
 from epochstore.errors import InvalidArgumentError, NotFoundError
 from epochstore.pool import connect
 from epochstore.reader import Checkpoint
@@ -131,6 +131,10 @@ def _open_groups(
 
     root_path = (group or "").strip("/")
     decoded = map_concurrently(lambda opened: decode_groups(opened, root_path, is_recursive, options), checkpoints)
+    if dimensions := find_partly_concatenated_dimensions(decoded):
+        decoded = map_concurrently(
+            lambda opened: decode_groups(opened, root_path, is_recursive, options, dimensions), checkpoints
+        )
     paths = dict.fromkeys(path for groups in reversed(decoded) for path in groups)
     leases = DatasetLeases(checkpoints, set(paths))
     if not paths:

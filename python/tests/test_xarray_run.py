@@ -221,3 +221,16 @@ def test_last_open_copy_releases_the_lease(run: epochstore.Run) -> None:
     second_copy.close()
     write_field(run, 2)
     assert [info.step for info in run.list_checkpoints()] == [2]
+
+
+def test_characters_keep_a_dimension_that_one_step_shares(run: epochstore.Run) -> None:
+    for step in range(3):
+        with run.begin_checkpoint(step) as checkpoint:
+            checkpoint.define("flag", 3, "S1", dims="cell")[:] = b"L"
+            checkpoint.define("label", 2, "S4", dims="site")[:] = b"name"
+            if step == 1:
+                checkpoint.define("depth", 3, "f4", dims="cell")[:] = 1
+    dataset = xarray.open_dataset(run, engine="epochstore")
+    assert dataset.variables.keys() == {"step", "flag", "label", "depth"}
+    assert dataset["flag"].values.tolist() == [[b"L"] * 3] * 3
+    assert dataset["label"].values.tolist() == [[b"name"] * 2] * 3
