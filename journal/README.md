@@ -228,6 +228,7 @@ Models found these, as testers or by reading.
 - [fortran-get-overwrites-halo](bug-fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
 - [fortran-name-with-nul](bug-fortran-name-with-nul.md): A NUL truncated a Fortran name.
 - [fortran-valid-arrays-refused](bug-fortran-valid-arrays-refused.md): The Fortran module refused valid arrays.
+- [fsspec-block-cache-update](bug-fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
 - [fsspec-cached-exclusive-creation](bug-fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
 - [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
 - [fsspec-lost-writes](bug-fsspec-lost-writes.md): fsspec files lost queued writes.

@@ -94,9 +94,12 @@ class _Proxy:
 
 def _open_version(cache: CachingFileSystem, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
     """Give each version of a file its own entry in `blockcache::`. fsspec maps one local file per path."""
-    if mode != "rb" or find_tree(cache)[0] is None:
+    if "r" not in mode or find_tree(cache)[0] is None:
         return _open_original(cache, path, mode, *arguments, **options)
     path = cache._strip_protocol(path)
+    if "+" in mode:
+        # fsspec would take this mode for a read, or write only the local copy.
+        return cache.fs._open(path, mode, **options)
     with contextlib.ExitStack() as stack:
         file = stack.enter_context(cache.fs.open(path, mode, **(options | {"cache_type": "none"})))
         if not isinstance(file, CachedFile):

@@ -199,3 +199,14 @@ def test_text_buffer_expires(run: epochstore.Run, monkeypatch: pytest.MonkeyPatc
         assert reader.readline() == "c\n"
         overwrite_lines("d")
         assert reader.read() == "äd\n"
+
+
+def test_update_bypasses_block_cache(run: epochstore.Run, tmp_path: Path) -> None:
+    tree = FileSystem(run)
+    tree.pipe_file("file", b"000")
+    cache = fsspec.filesystem("blockcache", fs=tree, cache_storage=str(tmp_path))
+    for value in (b"1", b"2"):
+        with cache.open("file", "r+b") as file:
+            file.write(value)
+        with cache.open("file") as file:
+            assert file.read() == tree.cat_file("file") == value + b"00"
