@@ -403,4 +403,5 @@ Models found these, as testers or by reading.
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
 - [zarr-unfinished-deletion](bug-zarr-unfinished-deletion.md): An unfinished Zarr deletion affected later arrays.
 - [zarr-url-conflicts](bug-zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
+- [zarr-url-consolidation](bug-zarr-url-consolidation.md): A consolidation by URL erased concurrent attribute changes.
 - [zarr-url-overwrite](bug-zarr-url-overwrite.md): Zarr could not overwrite some files at a URL.

@@ -401,7 +401,13 @@ def _remove_consolidated_member(metadata: object, key: str) -> bool:
 async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_parents: bool = False) -> None:
     """Zarr passes `ensure_parents` when it creates a node, after it has found that none exists."""
     if not ensure_parents:
-        await original(node, *arguments)
+        is_consolidated = isinstance(node, AsyncGroup) and node.metadata.consolidated_metadata is not None
+        if is_consolidated and find_transaction(get_conditional_store(node.store_path)) is None:
+            # `consolidate_metadata` has created the store from a URL or mapper, possibly before this module's import.
+            group = await zarr.api.asynchronous.consolidate_metadata(node.store_path, None, node.metadata.zarr_format)
+            object.__setattr__(node, "metadata", group.metadata)
+        else:
+            await original(node, *arguments)
         return
 
     async def create_node(transaction: Transaction) -> bool:

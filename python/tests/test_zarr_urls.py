@@ -180,3 +180,29 @@ def test_copy_of_unfinished_deletion_omits_deleted_chunks(run: epochstore.Run) -
     FileSystem(run).copy("data.zarr", "copy.zarr", recursive=True)
     array = open_group(run, "copy.zarr").create_array("a/b", shape=12, dtype="u1", chunks=(1,), fill_value=0)
     assert not array[:].any()
+
+
+def run_with_competitor(run: epochstore.Run, owner: str, name: str, competitor: str, source: str) -> None:
+    """Run `source` as a process's first Zarr call, and `competitor` before its first call of `owner.name`."""
+    program = f"""
+import subprocess, sys, fsspec, zarr
+original, competitors = {owner}.{name}, [f"import zarr; url = {{url!r}}; " + {competitor!r}]
+async def run_competitor(*arguments, **options):
+    if competitors:
+        subprocess.run([sys.executable, "-c", competitors.pop()], check=True)
+    return await original(*arguments, **options)
+{owner}.{name} = run_competitor
+{source}
+assert not competitors
+"""
+    result = run_program(run, program)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("store_source", ["url", "fsspec.get_mapper(url)"])
+def test_consolidation_keeps_a_concurrent_attribute(run: epochstore.Run, store_source: str) -> None:
+    open_group(run).create_group("a")
+    source = f"assert [*zarr.consolidate_metadata({store_source}).metadata.consolidated_metadata.metadata] == ['a']"
+    run_with_competitor(run, "zarr.core.group", "save_metadata", "zarr.open_group(url).attrs['key'] = 1", source)
+    metadata = open_group(run).metadata
+    assert (metadata.attributes, [*metadata.consolidated_metadata.metadata]) == ({"key": 1}, ["a"])
