@@ -404,4 +404,5 @@ Models found these, as testers or by reading.
 - [zarr-unfinished-deletion](bug-zarr-unfinished-deletion.md): An unfinished Zarr deletion affected later arrays.
 - [zarr-url-conflicts](bug-zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
 - [zarr-url-consolidation](bug-zarr-url-consolidation.md): A consolidation by URL erased concurrent attribute changes.
+- [zarr-url-dask-keys](bug-zarr-url-dask-keys.md): Datasets of one Zarr URL shared their Dask keys.
 - [zarr-url-overwrite](bug-zarr-url-overwrite.md): Zarr could not overwrite some files at a URL.

@@ -11,11 +11,13 @@ from __future__ import annotations
 
 import contextlib
 import functools
-from collections.abc import Iterator
+import uuid
+from collections.abc import Iterator, Mapping
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 import zarr
+from xarray.backends import api
 from xarray.backends.common import ArrayWriter
 from xarray.backends.zarr import ZarrStore as XarrayStore
 from xarray.namedarray.pycompat import is_chunked_array
@@ -167,5 +169,15 @@ def _run_chunked_writes(original: Method, writer: Any, compute: bool = True, *ar
         return original(writer, compute, *arguments, **options)
 
 
+def _chunk_dataset(original: Method, dataset: Any, source: Any, engine: Any, *arguments: Any, **options: Any) -> Any:
+    """Give each dataset of a URL or mapper its own Dask keys. xarray derives them from `source`, not from its store."""
+    is_url = isinstance(source, str) and "epochstore://" in source and engine != "epochstore"
+    is_mapper = isinstance(source, Mapping) and getattr(getattr(source, "fs", None), "protocol", None) == "epochstore"
+    if is_url or is_mapper:
+        source = (source, uuid.uuid4().hex)
+    return original(dataset, source, engine, *arguments, **options)
+
+
+wrap_method(api, "_chunk_ds", _chunk_dataset)
 wrap_method(XarrayStore, "set_variables", _set_variables)
 wrap_method(ArrayWriter, "sync", _run_chunked_writes)

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+import xarray
 import zarr
 
 import epochstore
@@ -206,3 +207,13 @@ def test_consolidation_keeps_a_concurrent_attribute(run: epochstore.Run, store_s
     run_with_competitor(run, "zarr.core.group", "save_metadata", "zarr.open_group(url).attrs['key'] = 1", source)
     metadata = open_group(run).metadata
     assert (metadata.attributes, [*metadata.consolidated_metadata.metadata]) == ({"key": 1}, ["a"])
+
+
+@pytest.mark.parametrize("is_mapper", [False, True])
+def test_reopened_dataset_has_its_own_dask_keys(run: epochstore.Run, is_mapper: bool) -> None:
+    source = FileSystem(run).get_mapper("data.zarr") if is_mapper else f"epochstore://{run.name}/data.zarr"
+    options: dict[str, Any] = {"consolidated": False, "storage_options": None if is_mapper else {"pool": run.pool.path}}
+    xarray.Dataset({"a": ("x", [1])}).to_zarr(source, **options)
+    old = xarray.open_zarr(source, **options).persist()
+    open_group(run)["a"][:] = 2
+    assert (xarray.open_zarr(source, **options) - old)["a"].values.tolist() == [1]
