@@ -398,6 +398,7 @@ Models found these, as testers or by reading.
 - [zarr-hierarchy-overwrite](bug-zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.
 - [zarr-multi-key-updates](bug-zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.
 - [zarr-on-mount](bug-zarr-on-mount.md): Zarr on a mount loses concurrent writes to one chunk (open).
+- [zarr-pickled-shards](bug-zarr-pickled-shards.md): An unpickled sharded Zarr array of bytes refused writes.
 - [zarr-prefix-listing](bug-zarr-prefix-listing.md): A Zarr array's size included other arrays.
 - [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.

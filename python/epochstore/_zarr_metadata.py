@@ -167,7 +167,8 @@ def _set_handle_shape(array: AsyncArray[Any], shape: tuple[int, ...], epoch: int
 
 def _has_same_encoding(first: AsyncArray[Any], second: AsyncArray[Any]) -> bool:
     def describe_encoding(array: AsyncArray[Any]) -> str:
-        documents = array.metadata.to_buffer_dict(default_buffer_prototype())
+        # Unpickling adds a byte order to a shard's codecs. A new metadata object removes it for one-byte types.
+        documents = array.metadata.update_shape(array.shape).to_buffer_dict(default_buffer_prototype())
         document = json.loads(documents[_get_document_name(array)].to_bytes())
         return json.dumps(document | {"attributes": None, "shape": array.ndim}, sort_keys=True)
 

@@ -524,3 +524,9 @@ def test_unfinished_deletion_hides_all_its_arrays(store: ZarrStore, zarr_format:
             zarr.open_array(store, path=path, mode="r")
     assert zarr.open_array(store, path="group2/0", mode="r")[:].all()
     assert not zarr.create_array(store, name=paths[-1], shape=2, dtype="f8", zarr_format=zarr_format)[:].any()
+
+
+def test_unpickled_sharded_array_of_bytes_accepts_writes(store: ZarrStore) -> None:
+    array = zarr.create_array(store, shape=2, dtype="u1", chunks=(1,), shards=(2,))
+    pickle.loads(pickle.dumps(array))[:] = 3
+    assert array[:].tolist() == [3, 3]
