@@ -394,6 +394,7 @@ Models found these, as testers or by reading.
 - [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
 - [zarr-deletion-removed-restored-chunks](bug-zarr-deletion-removed-restored-chunks.md): An unfinished Zarr deletion removed the chunks of a restored array.
 - [zarr-deletion-without-space](bug-zarr-deletion-without-space.md): Zarr could not free space in a full pool.
+- [zarr-first-url-call](bug-zarr-first-url-call.md): A process's first `open_array` of a URL failed beside a concurrent creation.
 - [zarr-hierarchy-creation](bug-zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
 - [zarr-hierarchy-overwrite](bug-zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.
 - [zarr-multi-key-updates](bug-zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.

@@ -11,8 +11,10 @@ import asyncio
 import contextlib
 import copy
 import functools
+import inspect
 import itertools
 import json
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextvars import ContextVar
 from typing import Any, NamedTuple, TypeAlias
@@ -475,6 +477,19 @@ async def _open_or_create_array(original: Method, *arguments: Any, **options: An
     return await original(*arguments, **options)
 
 
+async def _create_array(original: Method, *arguments: Any, **options: Any) -> Any:
+    """A process's first `open_array` of a URL imports this module, so it runs without `_open_or_create_array`."""
+    # The frame in between is that of `wrap_method`.
+    caller = sys._getframe(2)
+    is_opening = caller.f_code is inspect.unwrap(zarr.api.asynchronous.open_array).__code__
+    try:
+        return await original(*arguments, **options)
+    except ContainsArrayError:
+        if not (is_opening and caller.f_locals["mode"] == "a" and is_conditional(options["store"])):
+            raise
+    return await AsyncArray.open(options["store"], caller.f_locals["zarr_format"])
+
+
 async def _consolidate_metadata(
     original: Method, store: Any, path: str | None = None, *arguments: Any, **options: Any
 ) -> Any:
@@ -534,6 +549,7 @@ _wrap_node_method(AsyncArray, "setitem", _set_item)
 _wrap_node_method(Group, "update_attributes_async", _replace_group_attributes)
 _wrap_node_method(zarr.core.array, "_shards_initialized", _list_stored_shards)
 wrap_method(zarr.api.asynchronous, "open_array", _open_or_create_array)
+wrap_method(zarr.api.asynchronous, "create", _create_array)
 wrap_method(zarr.core.group, "create_nodes", _create_nodes)
 wrap_method(zarr.core.group, "create_hierarchy", _create_hierarchy)
 wrap_method(zarr.api.asynchronous, "create_hierarchy", _create_hierarchy)

@@ -217,3 +217,9 @@ def test_reopened_dataset_has_its_own_dask_keys(run: epochstore.Run, is_mapper: 
     old = xarray.open_zarr(source, **options).persist()
     open_group(run)["a"][:] = 2
     assert (xarray.open_zarr(source, **options) - old)["a"].values.tolist() == [1]
+
+
+@pytest.mark.parametrize("name", ["ensure_no_existing_node", "save_metadata"])
+def test_first_call_opens_a_concurrently_created_array(run: epochstore.Run, name: str) -> None:
+    call = "zarr.open_array(url, mode='a', shape=2, dtype='i4')"
+    run_with_competitor(run, "zarr.core.array", name, f"{call}[:] = 1", f"assert {call}[:].all()")
