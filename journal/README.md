@@ -231,6 +231,7 @@ Models found these, as testers or by reading.
 - [fsspec-block-cache-update](bug-fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
 - [fsspec-cached-exclusive-creation](bug-fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
 - [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
+- [fsspec-interrupted-close](bug-fsspec-interrupted-close.md): After Ctrl-C in an outage, closing an fsspec file waits for timeouts (open).
 - [fsspec-lost-writes](bug-fsspec-lost-writes.md): fsspec files lost queued writes.
 - [fsspec-partial-files](bug-fsspec-partial-files.md): fsspec showed files before they were complete.
 - [fsspec-path-lists](bug-fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.

@@ -4,4 +4,8 @@
 
 **Cause.** Zarr's `LocalStore` reads a chunk's file and replaces it unconditionally, as on any file system.
 
-**Open.** The mount sees only a read and a later rename, which POSIX requires to succeed. The case `zarr_on_mount_loses_updates` is expected to fail.
+**No fix is possible in the mount.** It sees a read of the chunk's file, the write of a temporary file, and a rename over the chunk. A program that reads a chunk and then
+assigns all its elements makes the same calls. Its rename must succeed and replace every byte, so the mount can neither refuse nor merge it.
+Zarr takes no lock, and the writer need not import this package, so no wrapper applies.
+
+The case `zarr_on_mount_loses_updates` is expected to fail.
