@@ -59,8 +59,7 @@ class _DeferredTargets(list[Any]):
 
     def __init__(self, targets: list[Any], append: _DeferredAppend) -> None:
         super().__init__(targets)
-        # The groups of a `DataTree` share one writer.
-        self.appends: list[_DeferredAppend] = [*getattr(targets, "appends", ()), append]
+        self.deferred_append = append
 
 
 def _set_variables(
@@ -156,8 +155,8 @@ def _update_unused_consolidation(store: Any) -> None:
 
 def _run_chunked_writes(original: Method, writer: Any, compute: bool = True, *arguments: Any, **options: Any) -> Any:
     with contextlib.ExitStack() as stack:
-        # One order of the groups prevents a deadlock between two appends to a `DataTree`.
-        for deferred in sorted(getattr(writer.targets, "appends", ()), key=lambda item: item.store.zarr_group.path):
+        if isinstance(writer.targets, _DeferredTargets):
+            deferred, writer.targets = writer.targets.deferred_append, [*writer.targets]
             if compute:
                 stack.enter_context(_open_append(deferred))
             else:
@@ -165,7 +164,6 @@ def _run_chunked_writes(original: Method, writer: Any, compute: bool = True, *ar
                 _update_consolidation(deferred.store)
             for write in deferred.writes:
                 writer.add(*write)
-        writer.targets = [*writer.targets]
         return original(writer, compute, *arguments, **options)
 
 
