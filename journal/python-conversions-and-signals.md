@@ -20,7 +20,7 @@ An array of the variable's type is not scanned. One guess was wrong: xarray repl
 
 ## Signal handlers
 
-**Problem.** A blocked call runs Python's handlers every 50 ms, while its future is suspended with its locks. A handler
+**Problem.** A blocked call of the main thread runs Python's handlers every 50 ms, while its future is suspended with its locks. A handler
 that began a checkpoint waited forever for the lock of the `begin_checkpoint` that it had interrupted.
 
 | option | outcome |

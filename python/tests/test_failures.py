@@ -62,6 +62,18 @@ signal.setitimer(signal.ITIMER_REAL, 0.2)
 run.begin_checkpoint(1)
 """
 
+# `PyDLL` keeps the GIL, so a thread that a signal check has started lives until the shell has counted it.
+BLOCKED_THREADS_SCRIPT = """
+import ctypes, os, sys, threading, time, epochstore
+run = epochstore.connect(sys.argv[1], timeout=3600).container("run")
+print(len(os.listdir("/proc/self/task")), flush=True)
+for _ in range(int(input())):
+    threading.Thread(target=run.list_checkpoints).start()
+time.sleep(0.2)
+ctypes.PyDLL(None).system(f"sleep 0.5; ls /proc/{os.getpid()}/task | wc -l".encode())
+os._exit(0)
+"""
+
 
 @pytest.fixture
 def own_pool() -> Iterator[LocalPool]:
@@ -100,6 +112,18 @@ def test_signal_handler_writes_a_checkpoint(own_pool: LocalPool) -> None:
             process.kill()
     checkpoints = epochstore.connect(own_pool.pool_path).container("run").list_checkpoints()
     assert [info.step for info in checkpoints if info.is_complete] == [0, 2, 3]
+
+
+def test_blocked_worker_threads_start_no_threads(own_pool: LocalPool) -> None:
+    command, worker_count = [sys.executable, "-c", BLOCKED_THREADS_SCRIPT, own_pool.pool_path], 16
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            initial_count = int(process.stdout.readline())
+            for server_index in range(SERVER_COUNT):
+                own_pool.signal_server(server_index, signal.SIGSTOP)
+            assert int(process.communicate(f"{worker_count}\n", timeout=60)[0]) <= initial_count + worker_count
+        finally:
+            process.kill()
 
 
 def test_lost_data_is_an_error_and_not_a_fill_value(own_pool: LocalPool) -> None:

@@ -23,7 +23,7 @@ use crate::fork::{exclude_fork, start_fork_safe_runtime};
 
 /// Upper bound of the default thread count. A host often runs one Python process per core, so each must stay small.
 const WORKER_COUNT_MAX: usize = 4;
-/// How often a blocked call runs Python's signal handlers.
+/// How often a blocked call of the main thread runs Python's signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The argument of [`set_thread_count`], or 0. A forked child inherits it.
@@ -127,6 +127,11 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
             {
                 break Ok(result);
             }
+            if !is_main_thread()
+                && let Some(result) = poll_until(Pin::as_mut(&mut future.value), || Some(Duration::MAX))
+            {
+                break Ok(result);
+            }
             if let Some(result) = run_signal_handlers(runtime, Pin::as_mut(&mut future.value)).transpose() {
                 break result;
             }
@@ -135,6 +140,13 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
         result
     });
     result?.map_err(|error| convert_error(py, error))
+}
+
+/// Returns whether this is the process's first thread, or in a child the one that forked. Python runs signal handlers in
+/// no other.
+fn is_main_thread() -> bool {
+    // SAFETY: the system call has no arguments. glibc has a wrapper only from version 2.30 on.
+    unsafe { libc::syscall(libc::SYS_gettid) as u32 == process::id() }
 }
 
 /// Polls `future` until it is ready, or until `get_timeout` returns `None`.
