@@ -243,6 +243,7 @@ Models found these, as testers or by reading.
 - [get-abandons-lease](bug-get-abandons-lease.md): A long get gave up its lease.
 - [half-applied-commit](bug-half-applied-commit.md): A latest read saw half of a cross-group commit.
 - [handles-after-restore](bug-handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
+- [hung-devices-test](bug-hung-devices-test.md): The test of hung devices required unreadable stripes that rebuild can prevent.
 - [import-needs-base](bug-import-needs-base.md): An import asked for a base.
 - [incomplete-drain](bug-incomplete-drain.md): A disk was called removable while it had the only copies.
 - [incomplete-history](bug-incomplete-history.md): An incremental variable restarted as zeros.

@@ -1,5 +1,6 @@
 //! Servers with several devices, which fail, return, and are added and drained.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -158,25 +159,50 @@ async fn a_slow_device_is_avoided_and_a_hung_one_fails_alone() {
     test.settle_and_audit().await;
 }
 
-#[tokio::test]
-async fn writes_continue_and_nothing_is_lost_while_a_device_hangs_on_every_server() {
-    let (test, _library) = start_with_fault_library(get_options(2)).await;
+fn set_first_devices_hung(test: &TestPool, is_hung: bool) {
+    for server in 0..SERVER_COUNT {
+        let directory = get_directory(test, server, 0);
+        set_device_fault(&test.cluster, server, DeviceFault::Hung, is_hung.then_some(&directory)).unwrap();
+    }
+}
+
+/// Writes while a device hangs on every server, until stripes are unreadable or all are rebuilt. Returns the first and the last
+/// status. Hung devices still serve reads, so rebuild can finish between the detachments on different servers.
+async fn write_during_hang(test: &TestPool) -> (PoolStatus, PoolStatus) {
     let before = test.settle_and_audit().await;
-    let directories = Vec::from_iter((0..SERVER_COUNT).map(|server| get_directory(&test, server, 0)));
-    let set_hung = |is_hung: bool| {
-        for (server, directory) in directories.iter().enumerate() {
-            set_device_fault(&test.cluster, server, DeviceFault::Hung, is_hung.then_some(directory)).unwrap();
-        }
-    };
-    set_hung(true);
+    let directories = Vec::from_iter((0..SERVER_COUNT).map(|server| get_directory(test, server, 0)));
+    set_first_devices_hung(test, true);
     // All voters have their logs on the hung devices.
     let (container, hung) = tokio::join!(
         test.pool.create_container("created-during-the-hang", Default::default()),
-        write_until(&test, |status| directories.iter().all(|directory| is_failed(status, directory)))
+        write_until(test, |status| directories.iter().all(|directory| is_failed(status, directory)))
     );
     container.unwrap();
-    write_until(&test, |status| status.stripe_count > hung.stripe_count + 10 && status.has_unreadable_stripes).await;
-    set_hung(false);
+    let was_rebuilt = Cell::new(false);
+    let last = write_until(test, |status| {
+        let is_rebuilt =
+            (status.degraded_stripe_count, status.unverified_holder_count, status.unserved_group_count) == (0, 0, 0);
+        // One status can miss a report that passes from a holder to a leader meanwhile.
+        let is_rebuild_confirmed = was_rebuilt.replace(is_rebuilt) && is_rebuilt;
+        status.stripe_count > hung.stripe_count + 10 && (status.has_unreadable_stripes || is_rebuild_confirmed)
+    })
+    .await;
+    (before, last)
+}
+
+#[tokio::test]
+async fn writes_continue_and_nothing_is_lost_while_a_device_hangs_on_every_server() {
+    let (mut test, mut _library) = start_with_fault_library(get_options(2)).await;
+    let (mut before, last) = write_during_hang(&test).await;
+    if !last.has_unreadable_stripes {
+        // That status is right only if the other devices have every fragment.
+        restart_with_targets(&test, &[1], &[]);
+        test.settle_and_audit().await;
+        drop(test);
+        (test, _library) = start_with_fault_library(get_options(2)).await;
+        (before, _) = write_during_hang(&test).await;
+    }
+    set_first_devices_hung(&test, false);
     let after = test.wait_for_status(|status| status.health == Health::Healthy).await;
     test.settle_and_audit().await;
     let list_incarnations =
