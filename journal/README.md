@@ -310,7 +310,7 @@ Models found these, as testers or by reading.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
 - [paused-owner](bug-paused-owner.md): A paused owner blocked lookups of variables.
 - [pnetcdf-symbolic-binding](bug-pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
-- [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): An upgrade stores pool files on another server's disk (open).
+- [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
 - [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
 - [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
 - [python-blocked-threads](bug-python-blocked-threads.md): Blocked Python threads starved the client's own threads.

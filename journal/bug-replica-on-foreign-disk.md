@@ -17,4 +17,4 @@ removed only once it has its owner. The hosts then return to their home devices.
 uses an unverified one, because verification needs serving groups. The bug remains possible in that case.
 
 **Tests.** The cases `new_replica_on_foreign_disk` and `replicas_move_to_foreign_disk`.
-`foreign_disk_without_pool_files` is expected to fail: a server without the pool service's files adopted the foreign disk. That was not diagnosed.
+`foreign_disk_without_pool_files` is expected to fail for [other reasons](bug-pool-files-on-foreign-disk.md).

@@ -59,7 +59,7 @@ fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 /// Returns the records that precede any damage, and none if the file does not exist or is damaged below its watermark.
-pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+pub fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let contents = match retry_on_resource_exhaustion(|| fs::read(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(|error| convert_io_error(path, error))?,
@@ -143,6 +143,16 @@ pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io
     // Without a spare, the next replacement allocates its own.
     let _ = open_spare().and_then(|spare| preallocate_file(&spare, length));
     Ok(file)
+}
+
+/// Replaces `path` atomically and durably with a file whose only record is `value`.
+pub fn write_record_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    replace_file(path, &encode_file(value), 0).map(drop)
+}
+
+/// Removes `path` and its spare durably, if they exist.
+pub fn remove_record_file(path: &Path) -> io::Result<()> {
+    remove_file(&get_spare_path(path)).and_then(|()| remove_file(path))
 }
 
 /// Removes `path` durably, if it exists.

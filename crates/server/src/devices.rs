@@ -11,6 +11,7 @@ mod inventory_reports;
 mod monitor;
 mod ownership;
 mod pool_directory;
+mod provisional_use;
 mod recovery;
 mod replicas;
 mod salvage;
@@ -143,7 +144,8 @@ impl Devices {
         };
         let ownership =
             Ownership::verify_devices(&devices, &replicas, config.get_advertised_address(), &create_node_options)?;
-        let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;
+        let pool_device_index =
+            pool_directory::select_device(&devices, &ownership.provisional_indexes, create_node_options)?;
         let (replicas, replica_moves) =
             replicas::distribute_replicas(&devices, replicas, &ownership.unverified_indexes);
         Ok(RecoveredDevices { devices, replicas, replica_moves, pool_device_index, ownership })

@@ -4,21 +4,25 @@
 //! the lineage, which tells apart two pools with the same key, the history, which a restored backup discards, and the
 //! owner of a directory that names none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use epochstore_group::DecodedReplica;
 use epochstore_maintenance::Maintenance;
-use epochstore_pool::{DirectoryHistory, PoolNode, PoolNodeOptions, StoredData, find_foreign_entry};
-use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId};
+use epochstore_pool::{DirectoryHistory, PoolNode, PoolNodeOptions, StoredData, find_foreign_entry, has_node_files};
+use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId, ServerState};
 use epochstore_storage::{DirectoryOwner, TargetOptions, read_directory_format};
 use futures::future::try_join_all;
 
+use super::provisional_use::ProvisionalUse;
 use super::{Device, Devices, Failure};
 use crate::config::POOL_DIRECTORY_NAME;
 
 /// An owner names this many of the last branches of the pool's history. They take half of the superblock.
 const OWNER_BRANCH_COUNT: usize = 128;
+/// A server that has run for this long is not being restarted after each refusal of a disk.
+const STABLE_UPTIME: Duration = Duration::from_secs(60);
 
 /// What the open directories say about their owner.
 pub(crate) struct Ownership {
@@ -29,10 +33,15 @@ pub(crate) struct Ownership {
     possible_owners: Vec<(PathBuf, BTreeSet<ServerId>)>,
     /// The open devices with fragments whose owner neither a file nor their index replicas identify.
     pub(super) unverified_indexes: Vec<usize>,
+    /// The open devices that can still prove to be another server's: the unverified ones, and those whose index replicas can
+    /// be checked only after the registration.
+    pub(super) provisional_indexes: Vec<usize>,
+    /// [`ProvisionalUse::suspected_owners`] by the index of the device.
+    suspected_owners: BTreeMap<usize, BTreeSet<ServerId>>,
 }
 
 impl Ownership {
-    /// Compares the open devices, given with their `replicas`.
+    /// Compares the open devices, given with their `replicas`, and records the [`ProvisionalUse`] of each that needs it.
     pub(super) fn verify_devices(
         devices: &Devices,
         replicas: &[Vec<RecoveredReplica>],
@@ -42,9 +51,12 @@ impl Ownership {
         let (mut lineages, mut possible_owners) = (Vec::new(), Vec::new());
         let mut format_obstacle = devices.failed.first().map(|failed| format!("{} has failed", failed.directory));
         let (mut stored_server, mut histories) = (None, BTreeSet::new());
-        let mut unverified_indexes = Vec::new();
+        let (mut unverified_indexes, mut unnamed_devices) = (Vec::new(), Vec::new());
+        let mut suspected_owners = BTreeMap::new();
         for (index, (device, replicas)) in devices.iter_open().zip(replicas).enumerate() {
             let Device { directory, target } = device;
+            let record = ProvisionalUse::recover_record(device, &address)?;
+            suspected_owners.extend(record.as_ref().map(|record| (index, record.suspected_owners.clone())));
             let identity = create_node_options(device).read_stored_identity();
             let identity = identity.map_err(|error| device.attribute_error(error))?;
             if let Some((lineage, server)) = identity {
@@ -58,10 +70,14 @@ impl Ownership {
                 }
                 None if replicas.is_empty() && target.get_status().fragment_count == 0 => continue,
                 None => {
-                    let servers = find_common_servers(replicas);
-                    let is_identified = identity.is_some() || servers.len() == 1 || target.was_server_named();
-                    if !is_identified && target.get_status().fragment_count > 0 {
-                        unverified_indexes.push(index);
+                    let is_named = identity.is_some() && record.is_none() || target.was_server_named();
+                    let needs_record = record.is_none() && !has_node_files(&device.get_pool_directory());
+                    let servers = record.map_or_else(|| find_common_servers(replicas), |record| record.possible_owners);
+                    if !is_named {
+                        if servers.len() != 1 && target.get_status().fragment_count > 0 {
+                            unverified_indexes.push(index);
+                        }
+                        unnamed_devices.push((index, device, needs_record.then(|| servers.clone())));
                     }
                     possible_owners.push((directory.clone(), servers));
                 }
@@ -69,14 +85,25 @@ impl Ownership {
             format_obstacle = Some(format!("{} has the data of a pool", directory.display()));
         }
         let lineage = find_common_lineage(lineages)?;
-        let ownership = Self {
+        let mut ownership = Self {
             stored_data: StoredData { lineage, format_obstacle, histories },
             address,
             has_stored_map: stored_server.is_some(),
             possible_owners,
             unverified_indexes,
+            provisional_indexes: Vec::new(),
+            suspected_owners,
         };
         stored_server.map_or(Ok(()), |server| ownership.check_server(server))?;
+        for (index, device, unrecorded_owners) in unnamed_devices {
+            if !ownership.has_stored_map || ownership.unverified_indexes.contains(&index) {
+                ownership.provisional_indexes.push(index);
+                if let Some(possible_owners) = unrecorded_owners {
+                    let address = ownership.address.clone();
+                    ProvisionalUse { address, possible_owners, suspected_owners: [].into() }.create_record(device)?;
+                }
+            }
+        }
         Ok(ownership)
     }
 
@@ -114,14 +141,27 @@ impl Ownership {
         maintenance: &Maintenance,
     ) -> Result<()> {
         let unverified = devices.iter_open().enumerate().filter(|(index, _)| self.unverified_indexes.contains(index));
-        let verifications = unverified.map(async |(index, Device { directory, target })| {
+        let verifications = unverified.map(async |(index, device @ Device { directory, target })| {
             if let Some(holders) = maintenance.find_foreign_holders(target).await {
+                // This blocks a thread of the runtime, which ends next.
+                if let Err(error) = ProvisionalUse::record_refusal(device, &holders) {
+                    tracing::warn!(%error, "cannot record the refusal of a directory");
+                }
                 return Err(Error::InvalidArgument(format!(
                     "data directory {} has the fragments of servers {:?}, which lack them or do not answer; return it to its \
                      server, or start those servers first if it is this server's",
                     directory.display(),
                     Vec::from_iter(holders.iter().map(|holder| holder.0))
                 )));
+            }
+            // Rebuild removes the evidence for a refusal, and the operator may be about to return the disk.
+            if let Some(servers) = self.suspected_owners.get(&index).filter(|servers| !servers.is_empty()) {
+                tracing::warn!(
+                    directory = %directory.display(),
+                    ?servers,
+                    "a refused directory remains unverified until its suspected owners run or are excluded"
+                );
+                wait_for_stable_servers(node, servers).await;
             }
             target.assign_owner(&self.create_owner(node));
             devices.selector.set_unverified(index, false);
@@ -150,6 +190,23 @@ impl Ownership {
             directory.display(),
             Vec::from_iter(owners.iter().map(|owner| owner.0))
         )))
+    }
+}
+
+/// Returns once each of `servers` is excluded, or has been reachable in one incarnation across [`STABLE_UPTIME`].
+async fn wait_for_stable_servers(node: &PoolNode, servers: &BTreeSet<ServerId>) {
+    let list_incarnations = || -> Option<Vec<_>> {
+        let map = node.watch_map().borrow().clone()?;
+        let entries = servers.iter().filter_map(|&server| map.get_server(server));
+        let included = entries.filter(|entry| entry.state != ServerState::Excluded);
+        included.map(|entry| entry.is_reachable().then_some(entry.incarnation)).collect()
+    };
+    loop {
+        let incarnations = list_incarnations();
+        tokio::time::sleep(STABLE_UPTIME).await;
+        if incarnations.is_some() && incarnations == list_incarnations() {
+            return;
+        }
     }
 }
 

@@ -16,11 +16,14 @@ use super::{Device, Devices, Failure};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns the index of the active device that has the current files, or that gets new ones.
+/// Returns the index of the active device that has the current files, or that gets new ones. That is one of
+/// `provisional_indexes` only if there is no other.
 pub(super) fn select_device(
     devices: &Devices,
+    provisional_indexes: &[usize],
     create_node_options: impl Fn(&Device) -> PoolNodeOptions,
 ) -> Result<usize, Failure> {
+    let default_index = (0..devices.active.len()).find(|index| !provisional_indexes.contains(index)).unwrap_or(0);
     let mut candidates = Vec::new();
     for (index, device) in devices.iter_open().enumerate() {
         let version = create_node_options(device).read_file_version().map_err(|error| device.attribute_error(error))?;
@@ -29,7 +32,7 @@ pub(super) fn select_device(
         }
     }
     candidates.sort_by_key(|&(version, ..)| Reverse(version));
-    let Some((&(version, index, current), others)) = candidates.split_first() else { return Ok(0) };
+    let Some((&(version, index, current), others)) = candidates.split_first() else { return Ok(default_index) };
     // Superseded files would otherwise return as an old voter when the current device fails.
     for (.., device) in others.iter().filter(|_| version.is_some()) {
         remove_files(device)?;
@@ -37,13 +40,13 @@ pub(super) fn select_device(
     if index < devices.active.len() {
         return Ok(index);
     }
-    let destination = &devices.active[0];
+    let destination = &devices.active[default_index];
     let path = destination.get_pool_directory();
     // The source was just read whole, so an error is the destination's.
     copy_node_files(&current.get_pool_directory(), &path)
         .map_err(|error| destination.attribute_error(describe_io_error("create", &path, error)))?;
     remove_files(current)?;
-    Ok(0)
+    Ok(default_index)
 }
 
 impl Devices {
@@ -73,7 +76,7 @@ impl Devices {
     }
 }
 
-fn remove_files(device: &Device) -> Result<(), Failure> {
+pub(super) fn remove_files(device: &Device) -> Result<(), Failure> {
     let path = device.get_pool_directory();
     remove_node_files(&path).map_err(|error| device.attribute_error(describe_io_error("delete", &path, error)))
 }
