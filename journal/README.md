@@ -329,6 +329,7 @@ Models found these, as testers or by reading.
 - [renamed-cluster](bug-renamed-cluster.md): `cluster stop` missed the servers of a renamed directory.
 - [repeated-punches](bug-repeated-punches.md): Repeated punches of one dkey stopped the pool.
 - [repeated-slab](bug-repeated-slab.md): A get left elements unread after a repeated put.
+- [repeated-step-continues-other-branch](bug-repeated-step-continues-other-branch.md): A repeated step continued from an abandoned branch.
 - [repeated-truncations](bug-repeated-truncations.md): Many truncations in one batch took quadratic time.
 - [replaced-data-directory](bug-replaced-data-directory.md): Writes went to a data directory that had been replaced.
 - [replaced-log-file](bug-replaced-log-file.md): Writes went to a file that had been replaced.

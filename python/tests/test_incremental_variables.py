@@ -178,6 +178,21 @@ def test_first_step_needs_no_base_after_an_aborted_restart(run: epochstore.Run, 
     assert run.open_checkpoint(2)["total"][:].tolist() == [0, 1, 2, 0, 0, 0]
 
 
+@pytest.mark.parametrize("restart_step", [None, 3, 4])
+def test_checkpoint_that_a_named_base_bypassed_is_no_default_base(
+    run: epochstore.Run, restart_step: int | None
+) -> None:
+    for step in range(1, 5):
+        if step == restart_step:
+            run = run.pool.container(run.name)
+        write_element(run, step, base_step=1 if step == 3 else None)
+    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
+        write_element(run, 3)
+    for step in (2, 3):
+        write_element(run, step)
+    assert run.open_checkpoint(3)["total"][:].tolist() == [0, 1, 2, 3, 0, 0]
+
+
 def test_deleted_step_that_a_named_base_bypassed_is_no_ancestor(run: epochstore.Run) -> None:
     for step in (1, 2):
         write_element(run, step)

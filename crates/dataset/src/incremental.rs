@@ -232,7 +232,7 @@ impl Lineage {
             .find(|source| checkpoints.contains_key(source) || Some(*source) == cached)
     }
 
-    /// Returns whether a deleted ancestor may have been the default base of `step`, instead of `base`.
+    /// Returns whether the job's own base of `step` may not be `base`, because it is deleted or `base` is no ancestor.
     /// `pending_restart_base` is the base of an uncommitted attempt, if it is not among `ancestors`.
     async fn may_skip_ancestor(
         &self,
@@ -261,14 +261,15 @@ impl Lineage {
                 unvisited_ancestors.insert(origin);
             }
         }
-        while let Some(ancestor) = unvisited_ancestors.pop_last().filter(|ancestor| Some(*ancestor) > base) {
-            if ancestor.step < step {
-                return Ok(true);
+        while let Some(ancestor) = unvisited_ancestors.pop_last().filter(|ancestor| Some(*ancestor) >= base) {
+            if is_possible_base(&ancestor) {
+                return Ok(Some(ancestor) != base);
             }
             let Some(parents) = load_parents(container, checkpoints, ancestor).await? else { return Ok(true) };
             unvisited_ancestors.extend(parents);
         }
-        Ok(false)
+        let is_known = |base| self.ancestors.contains(&base) || pending_restart_base == Some(base);
+        Ok(self.committed.is_some() && !base.is_none_or(is_known))
     }
 
     /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of
