@@ -169,6 +169,7 @@ Models found these, as testers or by reading.
 - [added-disk-leaves-writes-refused](bug-added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
 - [adjacent-drains-stop-writes](bug-adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
 - [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.
+- [attempt-deletion-destroys-next-array](bug-attempt-deletion-destroys-next-array.md): The deletion of an attempt removed the next attempt's arrays.
 - [audit-deducts-absent-wait](bug-audit-deducts-absent-wait.md): The audit excused a commit that had not waited for its worker.
 - [avoidable-unknown-outcomes](bug-avoidable-unknown-outcomes.md): Commits got `OutcomeUnknown` from a healthy group.
 - [bad-sector-at-start](bug-bad-sector-at-start.md): One unreadable block made a server exit at every start.

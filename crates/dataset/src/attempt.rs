@@ -11,7 +11,9 @@ use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{RunMarker, SnapshotKind};
 
 use self::job_identity::{JobIdentity, JobKind};
-use crate::attempt_record::{AttemptRecord, AttemptStatus, create_record, load_attempt_records, remove_attempt};
+use crate::attempt_record::{
+    ArrayRemoval, AttemptRecord, AttemptStatus, create_record, load_attempt_records, remove_attempt,
+};
 use crate::commit::Ownership;
 use crate::format::Manifest;
 use crate::incremental::history::SharedHistory;
@@ -242,7 +244,8 @@ impl Run {
         // deletion would not find an unlisted attempt.
         self.remove_marker(RunMarker::Candidate, attempt).await?;
         let is_read_only = self.get_container().get_pool().is_read_only();
-        remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status)
+        let array_removal = if status == AttemptStatus::Open { ArrayRemoval::WhileOpen } else { ArrayRemoval::Never };
+        remove_attempt(&object, attempt, array_removal, final_status)
             .await
             .map_err(|error| if is_read_only { error } else { error.mark_possibly_applied() })?;
         // A running commit may have created it since, and found the attempt intact.
@@ -377,12 +380,12 @@ impl Run {
             // Until the fence passes a committed attempt, what remains of it refuses late writers.
             match self.choose_final_status(attempt, is_listed) {
                 Some(AttemptStatus::Unlisted) if status == AttemptStatus::Unlisted => {}
-                final_status => remove_attempt(object, attempt, false, final_status).await?,
+                final_status => remove_attempt(object, attempt, ArrayRemoval::Never, final_status).await?,
             }
         }
         for record in records.iter().rev().skip(ABANDONED_COUNT_MAX) {
             if record.status == AttemptStatus::Reclaimed {
-                remove_attempt(object, record.attempt, false, None).await?;
+                remove_attempt(object, record.attempt, ArrayRemoval::Never, None).await?;
             }
         }
         Ok(())

@@ -21,6 +21,16 @@ pub(crate) struct AttemptRecord {
     pub(crate) status: AttemptStatus,
 }
 
+/// Whether the removal of an attempt includes the incremental arrays.
+#[derive(Clone, Copy)]
+pub(crate) enum ArrayRemoval {
+    Never,
+    /// The attempt's own job aborts it, and raises the fence at its next beginning.
+    Always,
+    /// The attempt may commit meanwhile, after which the next one creates arrays without raising the fence.
+    WhileOpen,
+}
+
 /// Returns the records in the order in which their attempts began.
 pub(crate) async fn load_attempt_records(object: &Object) -> Result<Vec<AttemptRecord>> {
     let records = read_records(object, ATTEMPTS_DKEY, "", &ReadPosition::Latest).await?;
@@ -59,25 +69,25 @@ pub(crate) async fn load_status(
     stored.map(|stored| Ok(decode_record::<AttemptRecord>(&stored.value)?.status)).transpose()
 }
 
-/// Removes an attempt's data from the latest state, with the incremental arrays if `discards_incremental`. Then sets its
+/// Removes an attempt's data from the latest state, and the incremental arrays as `array_removal` says. Then sets its
 /// record to `status`, or removes it. It works in a full pool, since it needs only deletions to succeed.
 pub(crate) async fn remove_attempt(
     object: &Object,
     attempt: AttemptId,
-    discards_incremental: bool,
+    array_removal: ArrayRemoval,
     status: Option<AttemptStatus>,
 ) -> Result<()> {
     loop {
         let record =
             object.get(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), &ReadPosition::Latest).await?;
-        remove_data(object, attempt, discards_incremental).await?;
+        remove_data(object, attempt, array_removal).await?;
         if finish_record(object, attempt, record.value.map(|record| record.epoch), status).await? {
             return Ok(());
         }
     }
 }
 
-async fn remove_data(object: &Object, attempt: AttemptId, discards_incremental: bool) -> Result<()> {
+async fn remove_data(object: &Object, attempt: AttemptId, array_removal: ArrayRemoval) -> Result<()> {
     let container = object.get_container();
     let mut batch = container.begin_batch();
     // Only attempts of disk formats 1 and 2 have these dkeys, and arrays of their own.
@@ -90,11 +100,25 @@ async fn remove_data(object: &Object, attempt: AttemptId, discards_incremental: 
     let prefix = attempt.format_array_prefix();
     let (_, names) = tokio::try_join!(batch.commit(), list_array_names(container, &prefix, &ReadPosition::Latest))?;
     container.delete_arrays(&Vec::from_iter(names)).await?;
-    if discards_incremental {
-        let names = list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
-        discard_arrays(container, attempt, &Vec::from_iter(names)).await?;
+    let list_names =
+        || async { list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await.map(Vec::from_iter) };
+    match array_removal {
+        ArrayRemoval::Never => Ok(()),
+        ArrayRemoval::Always => discard_arrays(container, attempt, &list_names().await?).await,
+        ArrayRemoval::WhileOpen => {
+            match container.with_fence_token(attempt.serial).delete_arrays(&list_names().await?).await {
+                // A commit or an abort has started, and the job may have died in it.
+                Err(Error::Fenced { .. }) => {}
+                result => return result.map(drop),
+            }
+            // The next beginning raises the fence if this attempt ends with arrays, or is still recorded as open.
+            let names = list_names().await?;
+            match load_status(object, attempt, &ReadPosition::Latest).await? {
+                Some(AttemptStatus::Open) => discard_arrays(container, attempt, &names).await,
+                _ => Ok(()),
+            }
+        }
     }
-    Ok(())
 }
 
 /// Removes the attempt's values from the run's object, and sets its record to `status` or removes it.

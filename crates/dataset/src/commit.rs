@@ -13,7 +13,9 @@ use epochstore_protocol::{CatalogVersion, RunMarker};
 use futures::{FutureExt, TryFutureExt};
 use tokio::sync::OwnedRwLockReadGuard;
 
-use crate::attempt_record::{AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt};
+use crate::attempt_record::{
+    ArrayRemoval, AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt,
+};
 use crate::background::RunningCommit;
 use crate::coverage::{verify_coverage, verify_full_coverage, verify_rewrite};
 use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
@@ -116,9 +118,8 @@ impl Ownership {
             Err(error) => return Err(error),
         }
         let status = self.run.choose_final_status(self.attempt, status != AttemptStatus::Unlisted);
-        remove_attempt(&object, self.attempt, self.access.is_exclusive(), status)
-            .await
-            .map_err(Error::mark_possibly_applied)
+        let array_removal = if self.access.is_exclusive() { ArrayRemoval::Always } else { ArrayRemoval::Never };
+        remove_attempt(&object, self.attempt, array_removal, status).await.map_err(Error::mark_possibly_applied)
     }
 
     /// Returns the container for the writes of the commit, which pass its own fence and can all be repeated.
@@ -249,7 +250,7 @@ impl Ownership {
         let remove_record = async {
             match finish_record(&object, self.attempt, Some(self.creation_epoch), status).await? {
                 true => Ok(()),
-                false => Box::pin(remove_attempt(&object, self.attempt, false, status)).await,
+                false => Box::pin(remove_attempt(&object, self.attempt, ArrayRemoval::Never, status)).await,
             }
         };
         let results = tokio::join!(remove_record, self.run.apply_retention(&[]));

@@ -1,5 +1,7 @@
 //! The checkpoint that an incremental variable continues from.
 
+use std::task::Poll;
+
 use epochstore_dataset::CheckpointSelector;
 
 use super::*;
@@ -276,5 +278,41 @@ async fn beginning_survives_a_concurrent_deletion_of_its_base() {
             operator.get_container().delete_snapshot(&snapshot.name).await.unwrap();
         };
         futures::join!(run.begin_checkpoint(step + 1, Latest), delete_base).0.unwrap().abort().await.unwrap();
+    }
+}
+
+/// Polls `call` at most `poll_count` times, which suspends it after as many replies. Returns whether it has finished.
+async fn advance_call(call: &mut (impl Future + Unpin), mut poll_count: i64) -> bool {
+    std::future::poll_fn(|context| {
+        let is_finished = futures::FutureExt::poll_unpin(call, context).is_ready();
+        poll_count -= 1;
+        if is_finished || poll_count == 0 { Poll::Ready(is_finished) } else { Poll::Pending }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn suspended_deletion_of_an_attempt_keeps_the_arrays_of_the_next_one() {
+    let cluster = start_cluster(5);
+    let operator = start_job(&cluster).await;
+    for poll_count in 1.. {
+        let run = start_job(&cluster).await;
+        let first = run.begin_checkpoint(1, Latest).await.unwrap();
+        let id = run.list_checkpoints().await.unwrap().last().unwrap().id;
+        let mut deletion = Box::pin(operator.delete_checkpoint(CheckpointSelector::Id(id)));
+        if advance_call(&mut deletion, poll_count).await {
+            break;
+        }
+        let result = first.commit().await;
+        assert!(matches!(result, Ok(_) | Err(Error::ConditionFailed(_))), "poll_count={poll_count}: {result:?}");
+        let second = run.begin_checkpoint(2, Latest).await.unwrap();
+        put_element(&define_row(&second, "row", true).await, 0, 2).await.unwrap();
+        second.flush().await.unwrap();
+        deletion.await.unwrap();
+        second.commit().await.unwrap();
+        assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [2, FILL, FILL, FILL]);
+        for checkpoint in run.list_checkpoints().await.unwrap() {
+            run.delete_checkpoint(CheckpointSelector::Id(checkpoint.id)).await.unwrap();
+        }
     }
 }
