@@ -339,6 +339,7 @@ Models found these, as testers or by reading.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
 - [restore-misses-voter](bug-restore-misses-voter.md): After a restore that misses one voter, the groups stay unserved (open).
+- [resumed-retention](bug-resumed-retention.md): Resumed retention deleted the last checkpoint.
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
 - [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
 - [revocation-in-wrong-pool](bug-revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.

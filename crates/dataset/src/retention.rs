@@ -83,7 +83,8 @@ impl Run {
             if self.load_keep_count().await? != Some(keep_count) {
                 break;
             }
-            self.remove_checkpoint(attempt, CheckpointChange::DeleteIfUnused).await?;
+            self.remove_checkpoint(attempt, CheckpointChange::DeleteIfSuperseded { keep_count: keep_count.get() })
+                .await?;
         }
         Ok(())
     }

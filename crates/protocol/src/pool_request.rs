@@ -309,6 +309,11 @@ pub enum CheckpointChange {
     Delete,
     /// Deletes it, unless it is pinned or has a reader.
     DeleteIfUnused,
+    /// Like `DeleteIfUnused`, but only if enough newer checkpoints have at least its step.
+    DeleteIfSuperseded {
+        /// The least count of those checkpoints.
+        keep_count: u32,
+    },
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.

@@ -2,6 +2,7 @@
 //!
 //! A `caller` of `None` is a log entry from before disk format 3, to which no rule about kinds or owners applies.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_protocol::{
@@ -139,7 +140,23 @@ impl PoolState {
             }
             CheckpointChange::DeleteIfUnused if pin.is_some() || has_reader => Ok((None, None)),
             CheckpointChange::Delete | CheckpointChange::DeleteIfUnused => Ok((None, Some(RunMarker::Checkpoint))),
+            CheckpointChange::DeleteIfSuperseded { keep_count } => {
+                if self.count_superseding_checkpoints(container, id)? < keep_count as usize {
+                    return Ok((None, None));
+                }
+                self.plan_checkpoint_change(container, id, CheckpointChange::DeleteIfUnused)
+            }
         }
+    }
+
+    /// Counts the complete checkpoints that are newer than `id`, and have at least its step.
+    fn count_superseding_checkpoints(&self, container: ContainerId, id: CheckpointId) -> Result<usize> {
+        let snapshots = self.get_versioned_catalog().get_record(container)?.snapshots.iter();
+        let checkpoints = snapshots.filter_map(|snapshot| match snapshot.get_kind() {
+            SnapshotKind::Run(RunMarker::Checkpoint | RunMarker::Pin, other) => Some(other),
+            _ => None,
+        });
+        Ok(BTreeSet::from_iter(checkpoints.filter(|other| other.serial > id.serial && other.step >= id.step)).len())
     }
 
     pub(super) fn hold_lease(

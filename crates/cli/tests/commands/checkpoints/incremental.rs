@@ -316,3 +316,24 @@ async fn suspended_deletion_of_an_attempt_keeps_the_arrays_of_the_next_one() {
         }
     }
 }
+
+#[tokio::test]
+async fn suspended_retention_keeps_a_checkpoint_whose_successor_was_deleted() {
+    let cluster = start_cluster(5);
+    let operator = start_job(&cluster).await;
+    for poll_count in 1.. {
+        let (run, step) = (start_job(&cluster).await, 2 * poll_count);
+        run.set_retention(None).await.unwrap();
+        commit_without_variables(&run, step).await;
+        commit_without_variables(&run, step + 1).await;
+        let mut retention = Box::pin(operator.set_retention(NonZeroU32::new(1)));
+        if advance_call(&mut retention, poll_count).await {
+            assert_eq!(list_steps(&run).await, [(step + 1, true)]);
+            break;
+        }
+        run.delete_checkpoint(Step(step + 1)).await.unwrap();
+        let was_listed = list_steps(&run).await.contains(&(step, true));
+        retention.await.unwrap();
+        assert_eq!(run.delete_checkpoint(Step(step)).await.is_ok(), was_listed, "poll_count={poll_count}");
+    }
+}
