@@ -314,6 +314,7 @@ Models found these, as testers or by reading.
 - [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
 - [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
 - [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
+- [pytest-timeout](bug-pytest-timeout.md): The timeout of the Python tests asserted a speed.
 - [python-blocked-threads](bug-python-blocked-threads.md): Blocked Python threads starved the client's own threads.
 - [python-blocks-of-threads](bug-python-blocks-of-threads.md): One thread's `with` block changed the calls of others.
 - [python-error-read-as-absence](bug-python-error-read-as-absence.md): Python mappings took failures for missing items.

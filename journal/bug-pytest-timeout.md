@@ -1,0 +1,8 @@
+# The timeout of the Python tests asserted a speed
+
+**Found by** a model's run of the Python tests on two cores of a loaded host. `test_failed_dataset_append_adds_all_records_or_none[url-3]`,
+which repeats an append once for each of its commits, was ended after 120 s. The audit's test took 116 s.
+
+**Cause.** The runner's timeout for hung tests was under twice the usual duration of the longest ones.
+
+**Fix.** It is 600 s. No test's assertions, workload or seed changed.
