@@ -231,6 +231,7 @@ Models found these, as testers or by reading.
 - [fortran-valid-arrays-refused](bug-fortran-valid-arrays-refused.md): The Fortran module refused valid arrays.
 - [fsspec-block-cache-update](bug-fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
 - [fsspec-cached-exclusive-creation](bug-fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
+- [fsspec-compressed-close](bug-fsspec-compressed-close.md): Closing a compressed file of `fsspec.open(...).open()` hides a failed write (open).
 - [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
 - [fsspec-interrupted-close](bug-fsspec-interrupted-close.md): After Ctrl-C in an outage, closing an fsspec file waits for timeouts (open).
 - [fsspec-lost-writes](bug-fsspec-lost-writes.md): fsspec files lost queued writes.
@@ -401,6 +402,7 @@ Models found these, as testers or by reading.
 - [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
 - [zarr-deletion-removed-restored-chunks](bug-zarr-deletion-removed-restored-chunks.md): An unfinished Zarr deletion removed the chunks of a restored array.
 - [zarr-deletion-without-space](bug-zarr-deletion-without-space.md): Zarr could not free space in a full pool.
+- [zarr-early-mapper](bug-zarr-early-mapper.md): A mapper that preceded the import of Zarr lost appends.
 - [zarr-first-url-call](bug-zarr-first-url-call.md): A process's first `open_array` of a URL failed beside a concurrent creation.
 - [zarr-hierarchy-creation](bug-zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
 - [zarr-hierarchy-overwrite](bug-zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.

@@ -9,7 +9,8 @@ markers and renews them each second. The tasks write outside the shapes, each wr
 and so is the final commit of the shapes. Fencing a marker removes that key, so no transaction spans the workers. The next change of a shape clears what
 a killed append has left.
 
-**Replaced.** The first fix reverted the shapes after a failed task. Records remained after a kill, Ctrl-C, an outage or another writer's append.
+**Replaced.** The first fix reverted the shapes after a failed task. Records remained after a kill, Ctrl-C, an outage, another writer's append or
+a refused variable without that dimension (`test_refused_static_variable_fails_a_dask_append`).
 
 **Cost.** A conflicting append of values in memory sends them again. A Dask append makes one more commit and consolidation, and one commit per second.
 Dask appends to one dataset no longer overlap: the second waits, and raises `ConditionFailedError` before it computes anything. So does one whose caller

@@ -25,6 +25,7 @@ from fsspec import AbstractFileSystem, register_implementation
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.local import LocalFileSystem
@@ -514,6 +515,18 @@ def _install_zarr_hooks() -> None:
         importlib.import_module("epochstore._zarr_urls")
 
 
+class _AsyncImplementationFlag:
+    """`AsyncFileSystemWrapper.async_impl`, which is read when Zarr builds a store.
+
+    That precedes the store's first request, also for a file system that is older than the import of Zarr.
+    """
+
+    def __get__(self, wrapper: object, owner: type | None = None) -> bool:
+        if find_tree(getattr(wrapper, "sync_fs", None))[0] is not None:
+            _install_zarr_hooks()
+        return True
+
+
 def _set_cache_attribute(cache: CachingFileSystem | DirFileSystem, name: str, value: Any) -> None:
     """Move a cache of a tree into that tree's own subdirectory, because fsspec names its entries by path alone.
 
@@ -534,4 +547,5 @@ def _set_cache_attribute(cache: CachingFileSystem | DirFileSystem, name: str, va
 
 _set_original_attribute, CachingFileSystem.__setattr__ = CachingFileSystem.__setattr__, _set_cache_attribute
 DirFileSystem.__setattr__ = _set_cache_attribute
+AsyncFileSystemWrapper.async_impl = _AsyncImplementationFlag()
 register_implementation(FileSystem.protocol, FileSystem, clobber=True)

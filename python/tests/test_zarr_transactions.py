@@ -530,3 +530,17 @@ def test_unpickled_sharded_array_of_bytes_accepts_writes(store: ZarrStore) -> No
     array = zarr.create_array(store, shape=2, dtype="u1", chunks=(1,), shards=(2,))
     pickle.loads(pickle.dumps(array))[:] = 3
     assert array[:].tolist() == [3, 3]
+
+
+def test_refused_static_variable_fails_a_dask_append(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
+    def commit_blobs(store: ZarrStore, conditions: Any, updates: Any) -> int:
+        if "grid/c/0" in updates:
+            raise epochstore.NoSpaceError("injected")
+        return original(store, conditions, updates)
+
+    original = ZarrStore._commit_blobs
+    build_records([1]).assign(grid=("x", [1])).to_zarr(store)
+    monkeypatch.setattr(ZarrStore, "_commit_blobs", commit_blobs)
+    with pytest.raises(epochstore.NoSpaceError):
+        build_lazy_records([2], np.copy).assign(grid=("x", [2])).to_zarr(store, append_dim="time")
+    assert read_after_growth(store) == [1]

@@ -223,3 +223,25 @@ def test_reopened_dataset_has_its_own_dask_keys(run: epochstore.Run, is_mapper: 
 def test_first_call_opens_a_concurrently_created_array(run: epochstore.Run, name: str) -> None:
     call = "zarr.open_array(url, mode='a', shape=2, dtype='i4')"
     run_with_competitor(run, "zarr.core.array", name, f"{call}[:] = 1", f"assert {call}[:].all()")
+
+
+def test_mapper_that_precedes_zarr_keeps_another_append(run: epochstore.Run) -> None:
+    open_group(run).create_array("a", data=np.array([1]), chunks=(1,))
+    source = """import fsspec
+mapper = fsspec.get_mapper(f"{url}/a")
+import zarr
+array = zarr.open_array(mapper, mode="r+")
+zarr.open_array(f"{url}/a").append([2, 2])
+array.append([3])"""
+    result = run_program(run, source)
+    assert open_group(run)["a"][:].tolist() == [1, 2, 2, 3], result.stderr
+
+
+def test_mapper_that_precedes_zarr_appends_a_dataset_atomically(run: epochstore.Run) -> None:
+    xarray.Dataset({"a": ("time", [1])}).to_zarr(open_group(run).store, mode="w")
+    source = """import dask.array, fsspec, xarray
+values = dask.array.from_delayed(dask.delayed(divmod)(1, 0), (1,), int)
+xarray.Dataset({"a": ("time", values)}).to_zarr(mapper, append_dim="time")"""
+    result = run_program(run, f"import fsspec\nmapper = fsspec.get_mapper(url)\n{source}")
+    assert "ZeroDivisionError" in result.stderr
+    assert zarr.open_array(open_group(run).store, path="a").shape == (1,)
