@@ -1,7 +1,7 @@
 """An attempt must fail if `pool recover --accept-loss` has given up the flush of a rank that has exited.
 
 The seven non-voters of twelve servers return with old disks. Each of 4 runs has an open attempt, whose owner is idle meanwhile.
-Promises: B5, FM11, CK1. Kind: beyond two failures, an operator's procedure. CASE_CONTROL=1 leaves the disks current.
+Promises: B5, FM11, CK1. Kind: beyond two failures, an operator's procedure. CASE_CONTROL=1 leaves the disks current, and accepts no loss.
 """
 
 import pickle
@@ -56,7 +56,8 @@ def check_behaviour(pool):
         shutil.move(f"old-{index}", servers.list_directories(index)[0])
     servers.start_servers(indexes)
     is_refused = pool.run_command("wait", "--timeout", 8, check=False).returncode != 0
-    pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss")
+    if not IS_CONTROL:
+        pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss")
     pool.run_command("wait", "--timeout", 8, check=False)
     outcomes = Counter()
     for index, attempt in enumerate(attempts):

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use epochstore_placement::{locate_chunk, locate_dkey};
 use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, Epoch, GroupId, Mutation, ObjectId, PoolId, Redundancy, StripeScope,
+    CatalogVersion, ContainerId, ContainerOptions, ContainerRecord, Epoch, GroupId, Mutation, ObjectId, PoolId,
+    Redundancy, Snapshot, StripeScope,
 };
 use epochstore_session::{HandleValidator, Predecessor, Session, Write, WriteOperation};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,15 @@ pub struct Container {
     pool: Pool,
     handle: Arc<ContainerHandle>,
     has_idempotent_writes: bool,
+    required_snapshot: Option<Arc<RequiredSnapshot>>,
+}
+
+/// See [`Container::with_required_snapshot`].
+#[derive(Debug)]
+struct RequiredSnapshot {
+    epoch: Epoch,
+    /// That of the session when the handle was created.
+    restored_version: Option<CatalogVersion>,
 }
 
 /// What another process needs to use a container through [`Pool::attach_container`]. It contains no secret.
@@ -34,7 +44,7 @@ impl Container {
     pub fn from_record(pool: &Pool, record: &ContainerRecord) -> Self {
         let ContainerRecord { id, ref name, options, .. } = *record;
         let handle = ContainerHandle { pool: pool.get_id(), id, name: name.clone(), options, fence_token: None };
-        Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false }
+        Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false, required_snapshot: None }
     }
 
     pub(crate) fn from_handle(pool: &Pool, handle: ContainerHandle) -> Result<Self> {
@@ -46,7 +56,7 @@ impl Container {
                 pool.get_id()
             )));
         }
-        Ok(Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false })
+        Ok(Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false, required_snapshot: None })
     }
 
     /// Returns the pool.
@@ -90,6 +100,32 @@ impl Container {
     /// after a lost reply, where others fail with [`Error::OutcomeUnknown`]. Exported handles do not have this property.
     pub fn with_idempotent_writes(self) -> Self {
         Self { has_idempotent_writes: true, ..self }
+    }
+
+    /// Returns a handle for reading the snapshot at `epoch`. After a later restore or accepted loss, its reads fail with
+    /// [`Error::DataUnreadable`] unless that snapshot still exists. Exported handles do not have this property.
+    pub fn with_required_snapshot(&self, epoch: Epoch) -> Self {
+        let required = RequiredSnapshot { epoch, restored_version: self.get_session().get_restored_version() };
+        Self { required_snapshot: Some(Arc::new(required)), ..self.clone() }
+    }
+
+    /// Call it after the replies of every lookup. A group that lacks writes of a snapshot serves only after the
+    /// snapshot's deletion, so a success holds only for earlier replies.
+    pub(crate) async fn verify_required_snapshot(&self) -> Result<()> {
+        let Some(&RequiredSnapshot { epoch, restored_version }) = self.required_snapshot.as_deref() else {
+            return Ok(());
+        };
+        let is_required = |snapshot: &Snapshot| snapshot.epoch == epoch && snapshot.get_kind().has_closed_epoch();
+        if self.get_session().get_restored_version() <= restored_version
+            || Box::pin(self.list_snapshots()).await?.iter().any(is_required)
+        {
+            return Ok(());
+        }
+        Err(Error::DataUnreadable(format!(
+            "container {:?} has no snapshot at epoch {epoch} any more, and a restore or an accepted loss may have \
+             discarded its writes",
+            self.get_name()
+        )))
     }
 
     /// Raises the write fence to at least `token`. No write with a lower fence token commits after this returns.

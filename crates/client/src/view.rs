@@ -144,6 +144,7 @@ impl<'a> View<'a> {
         let requests = queries.into_iter().map(|(group, query)| send_query(container, group, epoch, query)).collect();
         let start_time = Instant::now();
         let replies = run_requests(requests).await?;
+        container.verify_required_snapshot().await?;
         self.attempt_start_time += start_time.elapsed();
         if let Some(reply) = replies.iter().flatten().next() {
             self.epoch = ReadEpoch::Issued(reply.epoch);

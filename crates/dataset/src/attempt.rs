@@ -8,7 +8,7 @@ mod job_identity;
 use std::collections::BTreeSet;
 
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Snapshot};
-use epochstore_protocol::{RunMarker, SnapshotKind};
+use epochstore_protocol::{CatalogVersion, RunMarker, SnapshotKind};
 
 use self::job_identity::{JobIdentity, JobKind};
 use crate::attempt_record::{
@@ -45,6 +45,8 @@ pub(crate) struct JobState {
     last_attempt: Option<LastAttempt>,
     /// The checkpoint that the incremental arrays equal, if that is known.
     incremental_base: Option<AttemptId>,
+    /// The `restored_version` of that checkpoint's attempt.
+    base_restored_version: Option<CatalogVersion>,
     /// Whether the last attempt inherited or committed incremental arrays. Its commit or abort may have removed them since.
     has_inherited_arrays: bool,
     lineage: Lineage,
@@ -78,6 +80,7 @@ impl JobState {
         // An attempt that has begun meanwhile may change the arrays.
         if access.is_exclusive() && self.last_begin.as_ref().is_some_and(|(_, epoch)| epoch.0 == attempt.serial) {
             self.incremental_base = Some(attempt);
+            self.base_restored_version = ownership.restored_version;
         }
     }
 
@@ -309,7 +312,9 @@ impl Run {
         if !is_exclusive {
             return Ok(possible_bases);
         }
-        let is_rolled_back = last_begin.value.is_none_or(|stored| stored.epoch.0 != attempt.serial);
+        // An accepted loss can discard another job's beginning, and keep some of its writes.
+        let is_rolled_back = last_begin.value.is_none_or(|stored| stored.epoch.0 != attempt.serial)
+            || self.shared.job.lock().base_restored_version != ownership.restored_version;
         let is_base_current = self.shared.job.lock().incremental_base.take() == base && !is_rolled_back;
         restore_arrays(container, &checkpoints, &sources, is_base_current).await?;
         ownership.inherited_variables =

@@ -37,7 +37,7 @@ pub(crate) struct Ownership {
     pub(crate) access: IncrementalAccess,
     /// The epoch of the attempt's first record.
     pub(crate) creation_epoch: Epoch,
-    /// That of the pool's last restored backup at the beginning.
+    /// That of the pool's last restore or accepted loss at the beginning.
     pub(crate) restored_version: Option<CatalogVersion>,
     /// The least count of writers that must flush, this process included.
     pub(crate) writer_count: AtomicU32,
@@ -151,6 +151,7 @@ impl Ownership {
         writers.remove_object().await?;
         let _promotion_guard = self.run.shared.promotion_lock.lock().await;
         self.verify_candidate(&candidate, stored, unfinished_cause).await?;
+        self.verify_no_restoration()?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
         self.run.shared.job.lock().record_commit(self, &manifest);
         Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
@@ -186,13 +187,13 @@ impl Ownership {
         Some(checkpoint.load_manifest().await.ok()??.index.manifest.clone())
     }
 
-    /// A backup has no trace of the ranks that flushed after it.
+    /// A backup or an old disk has no trace of the ranks that flushed after it.
     fn verify_no_restoration(&self) -> Result<()> {
         if self.run.get_container().get_pool().get_session().get_restored_version() <= self.restored_version {
             return Ok(());
         }
         Err(Error::ConditionFailed(format!(
-            "step {} cannot commit: the pool was restored from a copy since the attempt began",
+            "step {} cannot commit: the pool was restored from a copy, or a loss was accepted, since the attempt began",
             self.attempt.step
         )))
     }

@@ -87,7 +87,8 @@ impl CheckpointReader {
     }
 
     pub(crate) fn new(container: &Container, attempt: AttemptId, snapshot: Snapshot) -> Self {
-        Self { container: container.clone(), attempt, snapshot: snapshot.into(), lease: None, shared: Arc::default() }
+        let container = container.with_required_snapshot(snapshot.epoch);
+        Self { container, attempt, snapshot: snapshot.into(), lease: None, shared: Arc::default() }
     }
 
     /// Returns this reader with the manifest that its commit has just stored.

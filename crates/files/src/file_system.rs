@@ -40,11 +40,9 @@ pub struct FileSystem {
 impl FileSystem {
     /// Opens the latest state, which needs no request, or a snapshot, which is read-only.
     pub async fn open(container: Container, snapshot: Option<&str>, limits: BufferLimits) -> Result<Self> {
-        let snapshot_epoch = match snapshot {
-            Some(name) => Some(container.get_snapshot(name).await?.epoch),
-            None => None,
-        };
-        Ok(Self::new(&container, snapshot_epoch, limits))
+        let Some(name) = snapshot else { return Ok(Self::new(&container, None, limits)) };
+        let epoch = container.get_snapshot(name).await?.epoch;
+        Ok(Self::new(&container.with_required_snapshot(epoch), Some(epoch), limits))
     }
 
     pub(crate) fn new(container: &Container, snapshot_epoch: Option<Epoch>, limits: BufferLimits) -> Self {

@@ -204,6 +204,13 @@ impl PoolNode {
         self.node.view.get_state().publication.get_history().continue_stamp(known)
     }
 
+    /// Returns a future that completes when this server learns of an accepted loss after the call. That precedes the
+    /// reply which lets one of its groups adopt a shorter log.
+    pub fn wait_for_accepted_loss(&self) -> impl Future<Output = ()> + Send + '_ {
+        let mut versions = self.node.view.watch_loss_version();
+        async move { versions.changed().await.expect("the sender is a field of self") }
+    }
+
     /// Returns a map of at least `version`, fetching it if need be, or `Unavailable` after a few seconds.
     pub async fn wait_for_map(&self, version: MapVersion) -> Result<Arc<PoolMap>> {
         let current = self.watch_map().borrow().clone();

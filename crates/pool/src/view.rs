@@ -232,12 +232,15 @@ pub(crate) struct View {
     /// Empty until the registration, so that the rest of the server never acts on a map from its own disk.
     map: watch::Sender<Option<Arc<PoolMap>>>,
     catalog: watch::Sender<Arc<Catalog>>,
+    /// See [`History::find_loss_version`].
+    loss_version: watch::Sender<Option<CatalogVersion>>,
 }
 
 impl View {
     pub fn new(publication: Publication) -> Self {
+        let loss_version = watch::Sender::new(publication.get_history().find_loss_version());
         let state = watch::Sender::new(ViewState { publication, ..ViewState::default() });
-        Self { state, map: watch::Sender::default(), catalog: watch::Sender::default() }
+        Self { state, map: watch::Sender::default(), catalog: watch::Sender::default(), loss_version }
     }
 
     /// Returns the state, which is locked until the result is dropped.
@@ -284,6 +287,10 @@ impl View {
 
     pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
         self.catalog.subscribe()
+    }
+
+    pub fn watch_loss_version(&self) -> watch::Receiver<Option<CatalogVersion>> {
+        self.loss_version.subscribe()
     }
 
     /// Waits until `select` returns a value for the state.
@@ -345,6 +352,8 @@ impl View {
     fn publish_state(&self, ViewState { publication, instance, .. }: &ViewState) {
         let versions = publication.get_versions();
         if self.catalog.borrow().version < versions.catalog {
+            let loss_version = publication.get_history().find_loss_version();
+            self.loss_version.send_if_modified(|known| std::mem::replace(known, loss_version) < loss_version);
             self.catalog.send_replace(publication.catalog.get_catalog().clone());
         }
         if instance.is_some() && self.map.borrow().as_ref().is_none_or(|map| map.version < versions.map) {

@@ -34,7 +34,7 @@ pub struct HistoryStamp {
     pub catalog_version: CatalogVersion,
     /// Drawn at random by the leader that issued the version.
     pub branch: u64,
-    /// The version of the last backup from which the pool has continued.
+    /// The version of the last backup or accepted loss from which the pool has continued.
     pub restored_version: Option<CatalogVersion>,
 }
 

@@ -249,6 +249,10 @@ impl Service for ServerService {
         }
     }
 
+    fn wait_for_accepted_loss(&self) -> impl Future<Output = ()> + Send {
+        self.node.wait_for_accepted_loss()
+    }
+
     fn verify_container_nonce(&self, container: ContainerId, nonce: u64, request: &Request) -> Result<()> {
         let catalog = self.catalogs.borrow();
         // These tell the holder of a lost container's credential that it does not exist.

@@ -20,6 +20,8 @@ use std::time::{Duration, Instant};
 use ed25519_dalek::SigningKey;
 use epochstore_protocol::{Error, Result, Role};
 use foldhash::fast::FixedState;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
@@ -140,12 +142,19 @@ impl<S: Service> Server<S> {
         _socket: SocketPermit,
     ) {
         let accept_time = Instant::now();
+        // It precedes the handshake, so it misses no loss. The set polls it only after a wakeup, which avoids a shared lock.
+        let mut accepted_loss = FuturesUnordered::from_iter([self.service.wait_for_accepted_loss()]);
         // Boxed, so that an idle connection does not keep the handshake's state.
         let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
             Ok((identity, Some(address))) => Box::pin(self.serve_tunnel(&mut stream, identity, &address)).await,
             Ok((identity, None)) => {
                 bound_retransmission_timeout(&stream, accept_time.elapsed());
-                self.serve_connection(&mut stream, peer, identity).await
+                // The loss is polled first, so that no reply from after it reaches the client.
+                tokio::select! {
+                    biased;
+                    _ = accepted_loss.next(), if identity.claims.role != Role::Server => Ok(()),
+                    result = self.serve_connection(&mut stream, peer, identity) => result,
+                }
             }
             Err(error) => Err(error),
         };

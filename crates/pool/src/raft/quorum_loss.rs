@@ -8,9 +8,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PoolMap, ReplicaSummary, Result, ServerEntry, ServerState, VOTER_COUNT};
+use epochstore_protocol::{
+    Error, PoolMap, PoolRequest, ReplicaSummary, Request, Result, ServerEntry, ServerState, VOTER_COUNT,
+};
+use epochstore_transport::Payload;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::loss_evidence::{LogSummary, ReplicaBounds, ReplicasByServer, StoredState};
 use super::recovery::VoterStatus;
@@ -130,7 +134,18 @@ async fn resume_service(node: &Arc<Node>, surveys: &Surveys, is_loss_accepted: b
     for (host, ..) in Vec::from_iter(iter_voters(surveys)) {
         node.call_server::<()>(&host.address, PeerRequest::ForceStart, STEP_TIMEOUT).await?;
     }
-    call_leader(node, LeaderRequest::ForgetLogPositions).await
+    call_leader::<()>(node, LeaderRequest::ForgetLogPositions).await?;
+    let addresses = Vec::from_iter(surveys.iter().map(|(host, _)| host.address.clone()));
+    stream::iter(addresses).for_each_concurrent(SURVEY_COUNT_MAX, |address| synchronize_server(node, address)).await;
+    Ok(())
+}
+
+/// Until the server at `address` knows of an accepted loss, it gives new clients a stamp that the others refuse.
+async fn synchronize_server(node: &Node, address: String) {
+    let reply = node.connector.send_request(&address, &Request::Pool(PoolRequest::StoreCatalog), Payload::new());
+    if !matches!(timeout(STEP_TIMEOUT, reply).await, Ok(Ok(_))) {
+        tracing::warn!(address, "a server has not confirmed the accepted loss");
+    }
 }
 
 /// A silent server may be a voter of a working service that the others have not heard of, so it must be declared lost.

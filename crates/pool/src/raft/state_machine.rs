@@ -99,8 +99,13 @@ impl ServiceState {
         if let Operation::BeginBranch(id) = operation {
             self.pool.begin_branch(id);
         }
-        let changes_history =
-            matches!(operation, Operation::BeginBranch(_) | Operation::MarkVoters { .. } | Operation::RecoverState(..));
+        let changes_history = matches!(
+            operation,
+            Operation::BeginBranch(_)
+                | Operation::MarkVoters { .. }
+                | Operation::RecoverState(..)
+                | Operation::ForgetLogPositions
+        );
         let has_lasting_effect = changes_history || operation.has_lasting_effect();
         // No leader issued the entry of a recovery, so it has no time.
         if !matches!(operation, Operation::Recover(_) | Operation::RecoverState(..))

@@ -18,6 +18,8 @@ pub(crate) type BranchId = u64;
 pub(crate) const UNKNOWN_BRANCH: BranchId = 0;
 /// Set in the id of a branch that begins on copies of the voters' files.
 const RESTORED_BRANCH_FLAG: BranchId = 1 << 63;
+/// The id of a branch without changes that marks an accepted loss, which clients treat as a restore. No leader draws it.
+pub(super) const ACCEPTED_LOSS_BRANCH: BranchId = RESTORED_BRANCH_FLAG | UNKNOWN_BRANCH;
 
 /// The changes of one leader. The other fields are the state before the first of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,6 +108,11 @@ impl History {
                 restored_version: self.find_restored_version(),
             }),
         }
+    }
+
+    /// Returns the last catalog version before the latest accepted loss.
+    pub fn find_loss_version(&self) -> Option<CatalogVersion> {
+        Some(self.branches.iter().rfind(|branch| branch.id == ACCEPTED_LOSS_BRANCH)?.base_catalog_version)
     }
 
     fn find_restored_version(&self) -> Option<CatalogVersion> {

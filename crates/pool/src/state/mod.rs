@@ -180,6 +180,13 @@ impl PoolState {
         self.containers.get_catalog_mut().begin_branch(id, map_version);
     }
 
+    /// Advances the `restored_version` that clients learn. The leader's branch continues after the mark.
+    fn mark_accepted_loss(&mut self) {
+        let current_branch = self.get_versioned_catalog().get_history().get_last_branch().id;
+        self.begin_branch(history::ACCEPTED_LOSS_BRANCH);
+        self.begin_branch(current_branch);
+    }
+
     pub(crate) fn mark_voters(&mut self, servers: &BTreeSet<epochstore_protocol::ServerId>, is_lagging: bool) {
         self.containers.get_catalog_mut().mark_voters(servers, is_lagging);
     }
@@ -192,6 +199,7 @@ impl PoolState {
     /// Lets each group adopt a log that is shorter than it has reported. The new map makes serving leaders report again.
     pub fn forget_log_positions(&mut self) {
         self.mark_log_positions_forgotten();
+        self.mark_accepted_loss();
         if let Some(servers) = &mut self.servers {
             servers.advance_version();
             // A shorter log can name former holders.

@@ -32,6 +32,7 @@ impl PoolState {
         if let Some(catalog) = catalog {
             self.containers.replace_catalog(catalog.into());
         }
+        let is_loss_accepted = reconstruction.is_some();
         if let Some((reconstruction, servers)) = reconstruction.zip(self.servers.as_mut()) {
             servers.replace_map(&reconstruction.map);
             self.containers.get_catalog_mut().forget_history(reconstruction.last_container);
@@ -43,5 +44,9 @@ impl PoolState {
             }
         }
         self.recover_catalog(None);
+        // The catalog's version now exceeds those of the lost entries, which clients may have seen.
+        if is_loss_accepted {
+            self.mark_accepted_loss();
+        }
     }
 }

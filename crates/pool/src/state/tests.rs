@@ -386,6 +386,32 @@ fn branches_of_one_state_share_no_container_id_and_verify_only_their_own_version
 }
 
 #[test]
+fn an_accepted_loss_advances_the_restored_version_once() {
+    let get_history = |state: &PoolState| state.get_versioned_catalog().get_history().clone();
+    for is_reconstructed in [false, true] {
+        let mut state = create_pool(5);
+        state.begin_branch(7);
+        let (mut copied_history, map) = (get_history(&state), state.get_map().unwrap().clone());
+        let (old_stamp, map_version) = (copied_history.continue_stamp(None).unwrap(), map.version);
+        if is_reconstructed {
+            let reconstruction = Reconstruction { map, configurations: BTreeMap::new(), last_container: CONTAINER };
+            state.recover_state(None, Some(reconstruction));
+        } else {
+            state.forget_log_positions();
+        }
+        let new_stamp = get_history(&state).continue_stamp(None).unwrap();
+        copied_history.apply_suffix(get_history(&state).copy_suffix(map_version, old_stamp.catalog_version));
+        let map_version = state.get_map().unwrap().version;
+        state.begin_branch(8);
+        copied_history.apply_suffix(get_history(&state).copy_suffix(map_version, new_stamp.catalog_version));
+        for history in [get_history(&state), copied_history] {
+            assert!(history.continue_stamp(Some(old_stamp)).unwrap().restored_version > old_stamp.restored_version);
+            assert_eq!(history.continue_stamp(Some(new_stamp)).unwrap().restored_version, new_stamp.restored_version);
+        }
+    }
+}
+
+#[test]
 fn usage_follows_a_group_whose_new_leader_has_a_shorter_log() {
     let mut state = create_pool(5);
     state.begin_branch(7);

@@ -81,6 +81,11 @@ pub trait Service: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Returns a future that completes at the next accepted loss. Clients' connections then end, so they get a new stamp.
+    fn wait_for_accepted_loss(&self) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
+
     /// Fails if `request` could reach a `container` that does not have the `nonce` of the sender's credential.
     fn verify_container_nonce(&self, _container: ContainerId, _nonce: u64, _request: &Request) -> Result<()> {
         Ok(())
