@@ -152,8 +152,9 @@ fn choose_configuration(
     };
     let chosen = replicas.iter().map(|(_, replica)| replica).max_by_key(|replica| {
         let id = replica.configuration.id;
-        let is_obsolete = is_superseded(&replica.configuration) || is_rolled_back(&replica.configuration);
-        (id >= recorded_id, !is_obsolete, replica.log_position, is_adoptable(id), id)
+        let is_discarded = is_rolled_back(&replica.configuration);
+        let is_obsolete = is_discarded || is_superseded(&replica.configuration);
+        (id >= recorded_id && !is_discarded, !is_obsolete, replica.log_position, is_adoptable(id), id)
     });
     chosen.map(|replica| replica.configuration.clone())
 }
@@ -178,7 +179,9 @@ mod tests {
             ReplicaSummary { group: GroupId(0), configuration, log_position, last_container: ContainerId(1) }
         });
         let replicas = [0, 1, 2, 3].map(|index| (ServerId(index), if index == 0 { &missed } else { &restored }));
-        assert_eq!(choose_configuration(restored.configuration.id, &replicas).unwrap().id.attempt, 1);
+        for recorded in [&restored, &missed] {
+            assert_eq!(choose_configuration(recorded.configuration.id, &replicas).unwrap().id.attempt, 1);
+        }
     }
 
     #[test]

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::loss_evidence::{LogSummary, ReplicaBounds, ReplicasByServer, StoredState};
-use super::recovery::VoterStatus;
+use super::recovery::{VoterStatus, has_outdated_copies};
 use super::survey::{SURVEY_COUNT_MAX, Survey};
 use super::{LogId, Voter, VoterHost, VoterId, is_quorum};
 use crate::leader_call::call_leader;
@@ -90,7 +90,17 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
             && survey.origin.catalog_entry <= Some(last_log_id)
             && survey.replica_bounds.find_missing_change(log.map_version, log.last_container).is_none()
     });
-    if is_log_complete && is_quorum(&status.membership, |id| find_status(id).is_some()) {
+    // The log's group configurations then have too few replicas, so they must be reconstructed.
+    let is_restore_incomplete = has_outdated_copies(&status.membership, committed.origin.map_entry, find_status)
+        && !surveys.iter().any(|(_, survey)| survey.is_registered);
+    if is_restore_incomplete && is_log_complete && !is_loss_accepted {
+        return Err(refuse_recovery(format!(
+            "most voters have copies of disks that are older than the log on {}; repeat the restore on all servers, or \
+             give up the later writes with --accept-loss",
+            host.address
+        )));
+    }
+    if is_log_complete && !is_restore_incomplete && is_quorum(&status.membership, |id| find_status(id).is_some()) {
         return resume_service(node, &surveys, is_loss_accepted).await;
     }
     if surveys.len() < VOTER_COUNT {
@@ -104,15 +114,15 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     log.last_container = log.last_container.max(newest.catalog.get_catalog().last_container);
     let reconstruction =
         match describe_loss(&surveys, last_log_id, &log, &Vec::from_iter(replicas.values().flatten().cloned())) {
-            None => None,
-            Some(_) if is_loss_accepted => Some(plan_reconstruction(&surveys, newest_map, &log, &replicas)?),
-            Some(change) => {
+            None if !(is_restore_incomplete && is_loss_accepted) => None,
+            Some(change) if !is_loss_accepted => {
                 return Err(refuse_recovery(format!(
                     "the longest surviving log, on {}, is older than {change}; restore a newer voter, or give up the \
                  changes that only the lost voters recorded with --accept-loss",
                     host.address
                 )));
             }
+            _ => Some(plan_reconstruction(&surveys, newest_map, &log, &replicas)?),
         };
     let votes = iter_voters(&surveys).filter_map(|(.., status)| Some(status.vote?.leader_id.term));
     let entries = surveys.iter().filter_map(|(_, survey)| Some(survey.origin.get_last_entry()?.leader_id.term));

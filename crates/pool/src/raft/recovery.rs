@@ -141,6 +141,18 @@ fn has_quorum_with(provenance: FileProvenance, membership: &Membership, answers:
     is_quorum(membership, |id| matches!(answers.get(&id), Some(Some(status)) if status.provenance == provenance))
 }
 
+/// Returns whether most voters wait to start from copies that lack the committed `map_entry`.
+pub(super) fn has_outdated_copies<'a>(
+    membership: &Membership,
+    map_entry: Option<LogId>,
+    find_status: impl Fn(VoterId) -> Option<&'a VoterStatus>,
+) -> bool {
+    let is_outdated = |status: &VoterStatus| {
+        status.provenance == FileProvenance::Copied && !status.is_running && status.last_log_id < map_entry
+    };
+    is_quorum(membership, |id| find_status(id).is_some_and(is_outdated))
+}
+
 pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Comparison> {
     let mut histories = HistoryComparisons::new(voter.id);
     let mut membership = voter.store.get_membership();
@@ -212,6 +224,16 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
             _ if !has_committed_entry || missing_change.is_some() => {
                 let change = missing_change.as_deref().unwrap_or("a server's map or catalog");
                 format!("the logs of the voters that answer are older than {change}; {LOSS_ADVICE}")
+            }
+            // Under the longest log, the restored servers would delete their index replicas as superseded.
+            _ if !is_verified
+                && has_outdated_copies(&membership, origin.map_entry, |id| answers.get(&id)?.as_ref())
+                && let Some(addresses) = surveys.find_unrestored_minority(&logged) =>
+            {
+                format!(
+                    "most servers have copies of disks that are older than those of servers {addresses:?}; repeat the \
+                     restore on all servers, or run `epochstore pool recover --accept-loss`"
+                )
             }
             _ if missing_count > 0 => {
                 format!("{missing_count} more servers must confirm that the voters were not replaced; {LOSS_ADVICE}")

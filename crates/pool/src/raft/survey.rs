@@ -102,6 +102,19 @@ impl SurveyResults {
         })
     }
 
+    /// Returns the addresses of the servers whose index replicas show a change that `restored` lacks, if they are a
+    /// non-empty minority and no server has registered.
+    pub fn find_unrestored_minority(&self, restored: &Publication) -> Option<Vec<&String>> {
+        let (map_version, last_container) =
+            (restored.get_versions().map, restored.catalog.get_catalog().last_container);
+        let is_newer =
+            |survey: &Survey| survey.replica_bounds.find_missing_change(map_version, last_container).is_some();
+        let addresses =
+            Vec::from_iter(self.answers.iter().filter(|(_, survey)| is_newer(survey)).map(|(address, _)| address));
+        let is_minority = (1..self.answers.len().div_ceil(2)).contains(&addresses.len());
+        (is_minority && !self.answers.values().any(|survey| survey.is_registered)).then_some(addresses)
+    }
+
     /// Returns how many more of the reachable servers of `map` must answer before it counts as the newest map.
     pub fn count_missing_answers(&self, map: &PoolMap) -> usize {
         let reachable = map.servers.iter().filter(|entry| entry.is_reachable());
