@@ -162,10 +162,10 @@ Models found these, as testers or by reading.
 
 - [aborted-restart-refuses-first-step](bug-aborted-restart-refuses-first-step.md): A job that aborted its restart and deleted all checkpoints could not start with a partial write.
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
-- [accepted-loss-breaks-incremental](bug-accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints can be unreadable (open).
+- [accepted-loss-breaks-incremental](bug-accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints were unreadable.
 - [accepted-loss-chooses-superseded-log](bug-accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
 - [accepted-loss-keeps-snapshots](bug-accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
-- [accepted-loss-running-clients](bug-accepted-loss-running-clients.md): Clients that run across an accepted loss get or commit older values (open).
+- [accepted-loss-running-clients](bug-accepted-loss-running-clients.md): Clients that ran across an accepted loss got or committed older values.
 - [added-disk-leaves-writes-refused](bug-added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
 - [adjacent-drains-stop-writes](bug-adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
 - [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.
@@ -340,7 +340,7 @@ Models found these, as testers or by reading.
 - [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stored index replicas on a foreign disk before it refused it.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
-- [restore-misses-voter](bug-restore-misses-voter.md): After a restore that misses one voter, the groups stay unserved (open).
+- [restore-misses-voter](bug-restore-misses-voter.md): After a restore that missed one voter, the groups stayed unserved.
 - [resumed-retention](bug-resumed-retention.md): Resumed retention deleted the last checkpoint.
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
 - [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
@@ -374,6 +374,7 @@ Models found these, as testers or by reading.
 - [suspended-put](bug-suspended-put.md): A suspended put was taken for a dead one.
 - [suspension-refuses-reads](bug-suspension-refuses-reads.md): A stall of writes made data unreadable.
 - [swapped-disks-without-replicas](bug-swapped-disks-without-replicas.md): An upgrade adopted another server's disk that had no index replica.
+- [traceless-recovery](bug-traceless-recovery.md): `pool recover` undoes a change of which no server has a trace (open).
 - [two-wrong-clocks](bug-two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unallocated-reserve](bug-unallocated-reserve.md): A full file system stopped a pool or a start.
 - [unavailable-beginning](bug-unavailable-beginning.md): A beginning that reported no change had fenced the running job.

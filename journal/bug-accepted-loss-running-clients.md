@@ -1,11 +1,25 @@
-# Clients that run across an accepted loss get or commit older values (open)
+# Clients that ran across an accepted loss got or committed older values
 
-**Found by** a model, as a tester. After `pool recover --accept-loss`, an open attempt committed without a finished rank's puts, and an
-open reader got the previous step's values for some variables.
+**Found by** a model, as a tester.
 
-**Cause,** from reading. `resume_service` starts no restored branch, which a commit would detect. An adoption compares its logs with
-snapshots, but not with leases.
+**Symptom.** After `pool recover --accept-loss`, an open attempt committed without a finished rank's puts, and an open reader got the
+previous step's values for some variables.
 
-**No fix has been tried.** Marking the branch as restored may end both kinds of client.
+**Cause.** Nothing told a running client about the loss. A reader's lease kept the epoch of a deleted checkpoint readable.
 
-**Tests.** The expected failures `accepted_loss_open_attempt_commits_holes` and `accepted_loss_open_reader_mixes_steps`.
+**Fix.** The command marks the pool's history as restored. Each server closes its clients' connections when it learns of the mark, which
+is before its groups adopt shorter logs, so the next handshake reports it. Then:
+- An open attempt cannot commit, as [after a restore](bug-flush-lost-in-restore.md).
+- An open checkpoint or snapshot file system verifies after each lookup that its snapshot still exists. A group that lacks the snapshot's
+  writes serves only after its deletion.
+- A job's next attempt restores its incremental arrays, because the loss can discard another job's beginning and keep some of its writes.
+
+**Rejected.** Refusing every earlier client. A Python process shares its connection, so it could not connect again.
+
+**Cost and limits.** Open attempts also fail if nothing was lost. Readers from before a restore or an accepted loss send one more request per
+lookup. A read at an explicit epoch is not verified, nor is a reader's handle that is exported before the loss and attached after it.
+The handle would need a new field for that. Nor is a commit verified whose last request is repeated across the command.
+
+**Tests.** `an_accepted_loss_advances_the_restored_version_once`, and the cases `accepted_loss_reaches_connected_clients`,
+`accepted_loss_open_attempt_commits_holes` and `accepted_loss_open_reader_mixes_steps`.
+The expected failure `accepted_loss_attached_reader_mixes_steps` shows a limit.

@@ -1,8 +1,17 @@
-# After a restore that misses one voter, the groups stay unserved (open)
+# After a restore that missed one voter, the groups stayed unserved
 
-**Found by** a model, as a tester. `pool recover --accept-loss` then succeeds, and does not help.
+**Found by** a model, as a tester. `pool recover --accept-loss` succeeded, and did not help.
 
-**Cause,** from reading. That voter leads with its newer log. The quorum runs, so the command does not reconstruct the groups'
-configurations, which have at most one log each. No fix has been tried.
+**Cause.** That voter led with its newer log, whose group configurations had at most one replica each. The restored servers
+took their own replicas for superseded ones, which they delete.
 
-**Test.** The expected failure `missed_voter_leaves_groups_unserved`.
+**Fix.** The restored voters do not start if most voters have [copied files](bug-flush-lost-in-restore.md) that lack a committed map, and
+only a minority of the servers have newer index replicas. Their warning names those servers. `--accept-loss` then reconstructs the
+configurations, and no longer prefers a recorded one that has a single log.
+
+**Cost and limits.** Three old copies of voters also need the command if the later failovers involved only a minority of the servers. If
+the missed voter and two restored ones run for 5 s before the other voters start, they still form the quorum, because two old disks are
+a tolerated fault. The restore must then be repeated.
+
+**Tests.** The case `missed_voter_leaves_groups_unserved`, and `the_single_log_of_a_server_that_a_restore_missed_is_not_chosen`.
+The expected failure `missed_voter_starts_before_restored_majority` shows the limit.

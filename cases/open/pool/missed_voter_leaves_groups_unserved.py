@@ -10,10 +10,10 @@ from operator_support import IS_CONTROL, ServerProcesses
 from support import assert_true, run_case, run_process, verify_checkpoint, write_checkpoint
 
 
-def check_behaviour(pool):
+def check_behaviour(pool, late_voter_count: int = 0, timeout_seconds: int = 30):
     servers, indexes = ServerProcesses(pool).adopt_cluster(), range(pool.server_count)
     write_checkpoint(pool.open_run(), 1)
-    missed_index = min(servers.get_status()["service_voters"])
+    missed_index, *late_indexes = sorted(servers.get_status()["service_voters"])[: 1 + late_voter_count]
     servers.stop_servers()
     for index in indexes:
         run_process("cp", "-a", servers.list_directories(index)[0], f"backup-{index}", check=True)
@@ -24,10 +24,11 @@ def check_behaviour(pool):
     for index in set(indexes) - (set() if IS_CONTROL else {missed_index}):
         shutil.rmtree(servers.list_directories(index)[0])
         run_process("cp", "-a", f"backup-{index}", servers.list_directories(index)[0], check=True)
-    servers.start_servers(indexes)
-    pool.run_command("wait", "--timeout", 8, check=False)
+    for started_indexes in filter(None, [set(indexes) - set(late_indexes), late_indexes]):
+        servers.start_servers(started_indexes)
+        pool.run_command("wait", "--timeout", 8, check=False)
     pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss")
-    result = pool.run_command("wait", "--timeout", 30, check=False)
+    result = pool.run_command("wait", "--timeout", timeout_seconds, check=False)
     assert_true(result.returncode == 0, f"`wait` after a successful --accept-loss: {result.stderr}")
     verify_checkpoint(pool.open_run(), 1)
     return "the pool serves step 1"
