@@ -224,6 +224,7 @@ Models found these, as testers or by reading.
 - [flush-lost-in-restore](bug-flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-damage](bug-forgotten-damage.md): Known damage was forgotten before its repair.
 - [forgotten-log-positions](bug-forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
+- [fortran-application-flags](bug-fortran-application-flags.md): The Fortran module crashed with two compiler flags.
 - [fortran-deferred-length-section](bug-fortran-deferred-length-section.md): gfortran passes other elements for a section of a `character(:)` array (open).
 - [fortran-descriptors](bug-fortran-descriptors.md): Fortran calls transferred the wrong elements.
 - [fortran-get-overwrites-halo](bug-fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.

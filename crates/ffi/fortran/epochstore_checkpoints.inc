@@ -52,8 +52,9 @@ contains
       if (count <= size(listed)) exit
       deallocate (listed)
     end do
-    entries = [(epochstore_checkpoint_entry(listed(index)%id, listed(index)%step, listed(index)%is_complete /= 0, &
-                                            listed(index)%is_pinned /= 0), index=1, count)]
+    allocate (entries(count))
+    entries(:) = [(epochstore_checkpoint_entry(listed(index)%id, listed(index)%step, listed(index)%is_complete /= 0, &
+                                               listed(index)%is_pinned /= 0), index=1, count)]
     call report_status(code, status)
   end subroutine
 
@@ -126,7 +127,7 @@ contains
     integer(c_int8_t), target :: buffer(EPOCHSTORE_EXPORT_BYTES_MAX)
     integer(c_size_t) :: length
     call report_status(c_export_checkpoint(checkpoint, c_loc(buffer), c_sizeof(buffer), length), status)
-    bytes = buffer(:length)
+    allocate (bytes(length), source=buffer(:length))
   end subroutine
 
   subroutine epochstore_attach_checkpoint(run, bytes, checkpoint, status)

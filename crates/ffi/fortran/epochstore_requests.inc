@@ -59,7 +59,7 @@ contains
     allocate (request)
     request%kind = kind
     request%checkpoint = checkpoint
-    request%name = terminate_text(name)
+    allocate (request%name, source=terminate_text(name))
     request%element_count = product(array_shape)
     request%selection = selection_t(0, c_null_ptr, c_null_ptr, c_null_ptr, c_null_ptr, c_null_ptr)
     if (present(decomposition)) request%decomposition = decomposition

@@ -9,6 +9,13 @@ module epochstore_support
   use epochstore_indexes
   implicit none
 
+  ! Structures without padding differ from those of the C library, so the invalid kind stops the compilation.
+  type, bind(c) :: padded_t
+    integer(c_int8_t) :: byte = 0
+    integer(c_int32_t) :: word = 0
+  end type
+  integer(merge(c_int, -1, storage_size(padded_t()) == 64)), parameter :: COMPILE_WITHOUT_FPACK_DERIVED = 0
+
   type :: block_t
     integer(c_int64_t), pointer, contiguous :: words(:)
   end type
@@ -204,8 +211,13 @@ contains
   type(c_ptr) function store_words(arena, words)
     class(arena_t), intent(inout) :: arena
     integer(c_int64_t), intent(in) :: words(:)
+    type(block_t), allocatable :: blocks(:)
     if (.not. allocated(arena%blocks)) allocate (arena%blocks(8))
-    if (arena%block_count == size(arena%blocks)) arena%blocks = [arena%blocks, arena%blocks]
+    if (arena%block_count == size(arena%blocks)) then
+      allocate (blocks(2 * arena%block_count))
+      blocks(:arena%block_count) = arena%blocks
+      call move_alloc(blocks, arena%blocks)
+    end if
     arena%block_count = arena%block_count + 1
     ! The extra word gives an empty array an address.
     allocate (arena%blocks(arena%block_count)%words, source=[words, 0_c_int64_t])

@@ -140,8 +140,9 @@ contains
     integer(c_int) :: code
     code = c_find_variable(checkpoint, terminate_text(name), variable)
     if (code == EPOCHSTORE_OK) then
-      if (present(data_type)) data_type = read_text(variable%data_type)
-      if (present(shape)) shape = read_shape(variable%shape, variable%dimension_count)
+      if (present(data_type)) allocate (data_type, source=read_text(variable%data_type))
+      if (present(shape)) &
+          allocate (shape(variable%dimension_count), source=read_shape(variable%shape, variable%dimension_count))
       if (present(incremental)) incremental = variable%is_incremental /= 0
       if (present(dimension_names)) then
         allocate (dimension_names(merge(variable%dimension_count, 0_c_int, c_associated(variable%dimension_names))))
@@ -171,21 +172,23 @@ contains
     type(attribute_t), pointer :: attributes(:)
     type(c_ptr) :: list
     type(c_ptr), allocatable :: addresses(:)
-    integer(c_size_t) :: count, index
+    integer(c_size_t) :: count, index, name_count
     integer(c_int) :: code
     code = c_list_attributes(checkpoint, list, count)
     if (code == EPOCHSTORE_OK) then
       call c_f_pointer(list, attributes, [count])
-      allocate (addresses(0))
+      allocate (addresses(count))
+      name_count = 0
       do index = 1, count
         if (c_associated(attributes(index)%variable) .neqv. present(variable)) cycle
         if (present(variable)) then
           if (read_text(attributes(index)%variable) /= variable) cycle
         end if
-        addresses = [addresses, attributes(index)%name]
+        name_count = name_count + 1
+        addresses(name_count) = attributes(index)%name
       end do
-      allocate (names(size(addresses)))
-      code = copy_texts(addresses, names)
+      allocate (names(name_count))
+      code = copy_texts(addresses(:name_count), names)
     end if
     call report_status(code, status)
   end subroutine
@@ -202,8 +205,9 @@ contains
     integer(c_int) :: code
     code = c_find_attribute(checkpoint, arena%store_text(variable), terminate_text(name), attribute)
     if (code == EPOCHSTORE_OK) then
-      if (present(data_type)) data_type = read_text(attribute%data_type)
-      if (present(shape)) shape = read_shape(attribute%shape, attribute%dimension_count)
+      if (present(data_type)) allocate (data_type, source=read_text(attribute%data_type))
+      if (present(shape)) &
+          allocate (shape(attribute%dimension_count), source=read_shape(attribute%shape, attribute%dimension_count))
     end if
     call report_status(code, status)
   end subroutine
