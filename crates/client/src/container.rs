@@ -25,7 +25,6 @@ pub struct Container {
 #[derive(Debug)]
 struct RequiredSnapshot {
     epoch: Epoch,
-    /// That of the session when the handle was created.
     restored_version: Option<CatalogVersion>,
 }
 
@@ -102,11 +101,11 @@ impl Container {
         Self { has_idempotent_writes: true, ..self }
     }
 
-    /// Returns a handle for reading the snapshot at `epoch`. After a later restore or accepted loss, its reads fail with
-    /// [`Error::DataUnreadable`] unless that snapshot still exists. Exported handles do not have this property.
-    pub fn with_required_snapshot(&self, epoch: Epoch) -> Self {
-        let required = RequiredSnapshot { epoch, restored_version: self.get_session().get_restored_version() };
-        Self { required_snapshot: Some(Arc::new(required)), ..self.clone() }
+    /// Returns a handle for reading the snapshot at `epoch`, which was found while the pool had `restored_version`. After a
+    /// later restore or accepted loss, its reads fail with [`Error::DataUnreadable`] unless that snapshot still exists.
+    /// Exported handles do not have this property.
+    pub fn with_required_snapshot(&self, epoch: Epoch, restored_version: Option<CatalogVersion>) -> Self {
+        Self { required_snapshot: Some(Arc::new(RequiredSnapshot { epoch, restored_version })), ..self.clone() }
     }
 
     /// Call it after the replies of every lookup. A group that lacks writes of a snapshot serves only after the

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochstore_client::{Array, Container, ContainerHandle, Epoch, Error, Pool, ReadPosition, Result, Snapshot};
-use epochstore_protocol::LeaseKey;
+use epochstore_protocol::{CatalogVersion, LeaseKey};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
@@ -26,6 +26,8 @@ pub struct CheckpointReader {
     pub(crate) container: Container,
     pub(crate) attempt: AttemptId,
     snapshot: Arc<Snapshot>,
+    /// That of the pool when the checkpoint was opened.
+    restored_version: Option<CatalogVersion>,
     lease: Option<Arc<Lease>>,
     pub(crate) shared: Arc<SharedReader>,
 }
@@ -48,6 +50,7 @@ pub struct ReaderHandle {
     snapshot: Snapshot,
     /// Spares every rank a request to the same group.
     head: Option<Option<ManifestHead>>,
+    restored_version: Option<CatalogVersion>,
 }
 
 impl ReaderHandle {
@@ -81,14 +84,17 @@ impl Run {
 impl CheckpointReader {
     /// Joins a checkpoint that another process opened, without any request. It is safe from retention while that
     /// process keeps it open, or after [`Self::protect`].
-    pub fn attach(pool: &Pool, ReaderHandle { container, attempt, snapshot, head }: ReaderHandle) -> Result<Self> {
+    pub fn attach(pool: &Pool, handle: ReaderHandle) -> Result<Self> {
+        let ReaderHandle { container, attempt, snapshot, head, restored_version } = handle;
         let shared = Arc::new(SharedReader { head: OnceCell::new_with(head), ..SharedReader::default() });
-        Ok(Self { shared, ..Self::new(&pool.attach_container(container)?, attempt, snapshot) })
+        let container = pool.attach_container(container)?.with_required_snapshot(snapshot.epoch, restored_version);
+        Ok(Self { container, attempt, snapshot: snapshot.into(), restored_version, lease: None, shared })
     }
 
     pub(crate) fn new(container: &Container, attempt: AttemptId, snapshot: Snapshot) -> Self {
-        let container = container.with_required_snapshot(snapshot.epoch);
-        Self { container, attempt, snapshot: snapshot.into(), lease: None, shared: Arc::default() }
+        let restored_version = container.get_pool().get_session().get_restored_version();
+        let container = container.with_required_snapshot(snapshot.epoch, restored_version);
+        Self { container, attempt, snapshot: snapshot.into(), restored_version, lease: None, shared: Arc::default() }
     }
 
     /// Returns this reader with the manifest that its commit has just stored.
@@ -140,6 +146,7 @@ impl CheckpointReader {
             attempt: self.attempt,
             snapshot: Snapshot::clone(&self.snapshot),
             head: self.shared.head.get().copied(),
+            restored_version: self.restored_version,
         }
     }
 

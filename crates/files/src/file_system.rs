@@ -42,7 +42,8 @@ impl FileSystem {
     pub async fn open(container: Container, snapshot: Option<&str>, limits: BufferLimits) -> Result<Self> {
         let Some(name) = snapshot else { return Ok(Self::new(&container, None, limits)) };
         let epoch = container.get_snapshot(name).await?.epoch;
-        Ok(Self::new(&container.with_required_snapshot(epoch), Some(epoch), limits))
+        let restored_version = container.get_pool().get_session().get_restored_version();
+        Ok(Self::new(&container.with_required_snapshot(epoch, restored_version), Some(epoch), limits))
     }
 
     pub(crate) fn new(container: &Container, snapshot_epoch: Option<Epoch>, limits: BufferLimits) -> Self {
