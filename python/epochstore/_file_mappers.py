@@ -8,6 +8,8 @@ from contextvars import ContextVar
 
 from fsspec import FSMap
 
+from epochstore._process import report_deleted_container
+
 is_mapper_call: ContextVar[bool] = ContextVar("is_mapper_call", default=False)
 
 
@@ -15,7 +17,8 @@ is_mapper_call: ContextVar[bool] = ContextVar("is_mapper_call", default=False)
 def _mark_mapper_call() -> Iterator[None]:
     token = is_mapper_call.set(True)
     try:
-        yield
+        with report_deleted_container("a mapper's container"):
+            yield
     finally:
         is_mapper_call.reset(token)
 

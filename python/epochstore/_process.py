@@ -7,6 +7,7 @@ use attaches a new native object to the process's own connection.
 from __future__ import annotations
 
 import atexit
+import contextlib
 import copy
 import multiprocessing.util
 import os
@@ -15,7 +16,7 @@ import threading
 import time
 import weakref
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import timedelta
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
@@ -175,6 +176,15 @@ def _reset_process_state() -> None:
 
 
 os.register_at_fork(after_in_child=_reset_process_state)
+
+
+@contextlib.contextmanager
+def report_deleted_container(description: object) -> Iterator[None]:
+    """Raise a plain `Error` for a `NotFoundError`, which callers would take for a missing key."""
+    try:
+        yield
+    except NotFoundError as error:
+        raise Error(f"{description} is no longer accessible: {error}") from error
 
 
 class Handle(ABC, Generic[NativeT]):

@@ -37,7 +37,7 @@ from epochstore._file_caches import InstanceCache, find_tree
 from epochstore._file_mappers import is_mapper_call
 from epochstore._file_moves import move_paths, pair_paths
 from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
-from epochstore._process import Handle, run_cleanup
+from epochstore._process import Handle, report_deleted_container, run_cleanup
 from epochstore._text_files import TextFile, is_readable_file
 from epochstore._zarr_calls import INTERNAL_KINDS, NODE_DOCUMENT_NAMES, guard_write, record_version
 from epochstore.container import Container
@@ -308,7 +308,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
                     raise
 
     def _read_slice(self, path: str, start: int | None, end: int | None) -> bytes:
-        with File(self, path, "rb") as file:
+        with report_deleted_container(self._tree.container), File(self, path, "rb") as file:
             start, end = (max(0, file.size + bound) if bound and bound < 0 else bound for bound in (start, end))
             position = file.seek(start or 0)
             data = file.read(None if end is None else max(0, end - position))

@@ -22,7 +22,7 @@ from epochstore._indexing import (
     iter_hyperslabs,
     parse_key,
 )
-from epochstore._process import Handle, get_process_state, wait_for_cleanup
+from epochstore._process import Handle, get_process_state, report_deleted_container, wait_for_cleanup
 from epochstore._types import Definition, VariableProperties, decode_attribute
 from epochstore.decomposition import Decomposition
 from epochstore.errors import Error, InvalidArgumentError, NotFoundError
@@ -111,7 +111,14 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     def __getitem__(self, name: str) -> Variable:
         if not isinstance(name, str):
             raise NotFoundError(f"a variable's name is a str, not {name!r}")
-        return Variable(self, self._get_native().open_variable(name))
+        try:
+            return Variable(self, self._get_native().open_variable(name))
+        except NotFoundError:
+            # The same error reports a deleted container, so only the list of names proves the variable's absence.
+            with report_deleted_container(self):
+                if name in iter(self):
+                    raise
+            raise
 
     def __iter__(self) -> Iterator[str]:
         if self._variable_names is None:

@@ -13,10 +13,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import copy
+import functools
 import importlib.util
 import sys
 import uuid
-from collections.abc import AsyncIterator, Hashable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Hashable, Iterable, Sequence
 from typing import Self
 
 from epochstore._zarr_version import check_zarr_version
@@ -30,6 +31,7 @@ from zarr.storage import StorePath
 
 from epochstore import _native
 from epochstore._arguments import check_integer
+from epochstore._process import report_deleted_container
 from epochstore._zarr_calls import guard_write, record_version
 from epochstore._zarr_deletion import begin_deletion, delete_directory, is_deleted_document
 from epochstore._zarr_metadata import current_assignment
@@ -45,14 +47,15 @@ from epochstore._zarr_updates import (
     record_read,
     wait_for_earlier_updates,
 )
-from epochstore.container import Container
-from epochstore.errors import ConditionFailedError, Error, InvalidArgumentError, NotFoundError
+from epochstore.container import Container, Snapshot
+from epochstore.errors import ConditionFailedError, EpochReclaimedError, InvalidArgumentError
 
 # The object whose dkeys are the store's keys. Its layout is in crates/python/src/blob.rs.
 _OBJECT_ID = 2**127 - 2
 _PAGE_KEY_COUNT = 1024
 # Upper bound of the concurrent reads of one `get_partial_values`, and so of the tasks that it creates.
 _READ_COUNT_MAX = 64
+_VERIFIED_SNAPSHOT_COUNT_MAX = 1024
 
 if importlib.util.find_spec("zarr.experimental") is not None:
     importlib.import_module("epochstore._zarr_cache")
@@ -209,6 +212,8 @@ class ZarrStore(ConditionalStore):
         return [key for key in page.value if not key.startswith(INTERNAL_PREFIX.encode())]
 
     def _get_read_epoch(self) -> int | None:
+        if self.epoch is not None:
+            _verify_snapshot(self.container.pool._get_native(), self.container._handle, self.epoch)
         transaction = find_transaction(self)
         return self.epoch if transaction is None or transaction.read_epoch is None else transaction.read_epoch
 
@@ -274,12 +279,18 @@ class ZarrStore(ConditionalStore):
     def _open_blobs(self) -> _native.BlobStore:
         return self.container._get_native().open_blob_store(_OBJECT_ID)
 
-    @contextlib.contextmanager
-    def _report_deleted_container(self) -> Iterator[None]:
-        try:
-            yield
-        except NotFoundError as error:
-            raise Error(f"{self!r} is no longer accessible: {error}") from error
+    def _report_deleted_container(self) -> contextlib.AbstractContextManager[None]:
+        return report_deleted_container(self)
+
+
+@functools.lru_cache(_VERIFIED_SNAPSHOT_COUNT_MAX)
+def _verify_snapshot(pool: _native.Pool, container_handle: bytes, epoch: int) -> None:
+    """Fail unless a snapshot has `epoch`. A restored pool would answer with the backup's state at a discarded epoch.
+
+    One check per connection suffices, because a restored pool refuses one that has seen the discarded snapshot.
+    """
+    if all(Snapshot(*fields).epoch != epoch for fields in pool.attach_container(container_handle).list_snapshots()):
+        raise EpochReclaimedError(f"this store's snapshot with epoch={epoch} was deleted, or discarded by a restore")
 
 
 def _format_directory(prefix: str) -> bytes:
