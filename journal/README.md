@@ -167,6 +167,7 @@ Models found these, as testers or by reading.
 - [accepted-loss-keeps-snapshots](bug-accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
 - [accepted-loss-running-clients](bug-accepted-loss-running-clients.md): Clients that ran across an accepted loss got or committed older values.
 - [added-disk-leaves-writes-refused](bug-added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
+- [added-server-blocks-restored-start](bug-added-server-blocks-restored-start.md): A server that was added after a backup keeps the restored pool stopped (open).
 - [adjacent-drains-stop-writes](bug-adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
 - [array-list-during-deletion](bug-array-list-during-deletion.md): `array list` failed while an array was deleted.
 - [attempt-deletion-destroys-next-array](bug-attempt-deletion-destroys-next-array.md): The deletion of an attempt removed the next attempt's arrays.
@@ -200,6 +201,7 @@ Models found these, as testers or by reading.
 - [deleted-attempt-commits](bug-deleted-attempt-commits.md): An attempt committed after its deletion.
 - [deleted-base-after-restart](bug-deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
 - [deleted-base-without-restart-base](bug-deleted-base-without-restart-base.md): A job skipped a deleted base after an aborted or ambiguous first attempt.
+- [deleted-container-as-missing-key](bug-deleted-container-as-missing-key.md): Python's mappings reported a deleted container as a missing key.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
 - [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [deleted-successor-as-parent](bug-deleted-successor-as-parent.md): A deleted successor was recorded as a checkpoint's parent.
@@ -342,6 +344,7 @@ Models found these, as testers or by reading.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
 - [restore-misses-voter](bug-restore-misses-voter.md): After a restore that missed one voter, the groups stayed unserved.
+- [restore-over-files](bug-restore-over-files.md): A backup that is copied over one server's files stops the pool (open).
 - [resumed-retention](bug-resumed-retention.md): Resumed retention deleted the last checkpoint.
 - [retry-timer](bug-retry-timer.md): A long or suspended call failed at its first conflict.
 - [reused-container-ids](bug-reused-container-ids.md): Container ids were reused.
@@ -413,6 +416,7 @@ Models found these, as testers or by reading.
 - [zarr-pickled-shards](bug-zarr-pickled-shards.md): An unpickled sharded Zarr array of bytes refused writes.
 - [zarr-prefix-listing](bug-zarr-prefix-listing.md): A Zarr array's size included other arrays.
 - [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
+- [zarr-snapshot-after-restore](bug-zarr-snapshot-after-restore.md): A pickled Zarr store of a discarded snapshot read the backup's values.
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
 - [zarr-unfinished-deletion](bug-zarr-unfinished-deletion.md): An unfinished Zarr deletion affected later arrays.
 - [zarr-url-conflicts](bug-zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
