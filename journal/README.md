@@ -185,6 +185,7 @@ Models found these, as testers or by reading.
 - [client-link-fault](bug-client-link-fault.md): One broken link between a client and a server failed the client's calls.
 - [client-mtu-fault-to-two-servers](bug-client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
 - [client-mtu-fault](bug-client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
+- [closed-standard-streams](bug-closed-standard-streams.md): `put` took a closed stdin for an empty input.
 - [compaction-spare-segment](bug-compaction-spare-segment.md): Compaction filled the spare segment.
 - [concurrent-renames](bug-concurrent-renames.md): Concurrent renames to one name blocked each other.
 - [concurrent-rollbacks](bug-concurrent-rollbacks.md): Rollbacks of a container and of arrays aborted each other.

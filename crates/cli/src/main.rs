@@ -7,6 +7,7 @@ mod context;
 mod output;
 mod server_list;
 mod signals;
+mod standard_streams;
 mod values;
 
 use std::io;
