@@ -257,6 +257,7 @@ Models found these, as testers or by reading.
 - [index-shard-claims](bug-index-shard-claims.md): A reader waited for a paused reader.
 - [inherited-array-identity](bug-inherited-array-identity.md): An inherited variable lost values under the same name.
 - [interrupted-write-keeps-time](bug-interrupted-write-keeps-time.md): An interrupted large write changed a file without its modification time.
+- [key-file-retired-servers](bug-key-file-retired-servers.md): No administrator could be created after the original servers were retired.
 - [killed-snapshot-fills-quota](bug-killed-snapshot-fills-quota.md): A killed snapshot creation keeps a quota full for 30 s (open).
 - [late-answer-hidden](bug-late-answer-hidden.md): A later request hid a late answer.
 - [late-pool-updates](bug-late-pool-updates.md): A paused server's late update undid a later one.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use epochstore_client::{Container, Pool, PoolFile};
+use epochstore_local_cluster::POOL_FILE_NAME;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -24,6 +25,21 @@ impl Context {
 
     pub fn load_pool_file(&self) -> Result<PoolFile> {
         Ok(PoolFile::load(self.get_pool_path()?)?)
+    }
+
+    /// Loads the server key file, and adds the addresses of `EPOCHSTORE_POOL` and of the pool file in its directory.
+    /// `pool extend` does not update the key file, so all its own addresses may belong to retired servers.
+    pub fn load_key_file(&self) -> Result<PoolFile> {
+        let mut pool_file = self.load_pool_file()?;
+        let sibling_path = self.get_pool_path()?.with_file_name(POOL_FILE_NAME);
+        for path in std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from).into_iter().chain([sibling_path]) {
+            if let Ok(other) = PoolFile::load(&path)
+                && other.credential.claims.pool == pool_file.credential.claims.pool
+            {
+                pool_file.add_servers(other.servers);
+            }
+        }
+        Ok(pool_file)
     }
 
     pub async fn connect_pool(&self) -> Result<Pool> {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use epochstore_client::{CredentialId, PoolFile};
+use epochstore_client::{CredentialId, Pool, PoolFile, SessionOptions};
 use epochstore_protocol::{CredentialListing, CredentialRecord, Role};
 
 use crate::context::Context;
@@ -74,7 +74,9 @@ async fn create_credential(context: &Context, arguments: CreateArguments) -> Res
             arguments.output.display()
         );
     }
-    let (servers, pool) = (context.load_pool_file()?.servers, context.connect_pool().await?);
+    let issuer_file = if arguments.administrator { context.load_key_file()? } else { context.load_pool_file()? };
+    let servers = issuer_file.servers.clone();
+    let pool = Pool::connect_with(issuer_file, SessionOptions::default()).await?;
     let role = match &arguments.container {
         Some(name) if arguments.read_only => Role::ReadOnly(pool.open_container(name).await?.get_id()),
         Some(name) => Role::ReadWrite(pool.open_container(name).await?.get_id()),

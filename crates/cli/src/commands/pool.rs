@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
-use epochstore_client::{Pool, PoolFile, ServerId};
+use epochstore_client::{Pool, ServerId};
 use epochstore_local_cluster::{
     POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory, write_key_files,
 };
@@ -194,16 +194,7 @@ async fn recover_service(
     lost_servers: &[ServerSpecification],
     is_loss_accepted: bool,
 ) -> Result<()> {
-    let mut pool_file = context.load_pool_file()?;
-    // Only this command reads the key file's addresses, so all may belong to servers that were retired long ago.
-    let sibling_path = context.get_pool_path()?.with_file_name(POOL_FILE_NAME);
-    for path in std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from).into_iter().chain([sibling_path]) {
-        if let Ok(other) = PoolFile::load(&path)
-            && other.credential.claims.pool == pool_file.credential.claims.pool
-        {
-            pool_file.add_servers(other.servers);
-        }
-    }
+    let pool_file = context.load_key_file()?;
     let lost_addresses = lost_servers.iter().map(ServerSpecification::get_address).collect();
     if is_loss_accepted {
         context.confirm_action(
