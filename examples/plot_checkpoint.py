@@ -26,7 +26,7 @@ def open_older_checkpoint(run: epochstore.Run) -> epochstore.Checkpoint:
 
 
 def plot_temperature(checkpoint: epochstore.Checkpoint, output_path: str) -> None:
-    """Plot the field, or the middle level of a 3-D one. Only that level is read."""
+    """Plot a 2-D field, or the middle level of a 3-D one. Only that level is read."""
     with xarray.open_dataset(checkpoint, engine="epochstore") as dataset:  # type: ignore[arg-type]
         field = dataset["temperature"]
         level = field.isel({dim: field.sizes[dim] // 2 for dim in field.dims[:-2]})
