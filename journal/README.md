@@ -316,6 +316,7 @@ Models found these, as testers or by reading.
 - [paused-exclusion](bug-paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](bug-paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
 - [paused-owner](bug-paused-owner.md): A paused owner blocked lookups of variables.
+- [paused-takeover](bug-paused-takeover.md): A job that is paused in `begin_checkpoint` can delay other clients for 8 s (open).
 - [pnetcdf-symbolic-binding](bug-pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
 - [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
 - [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
@@ -328,6 +329,7 @@ Models found these, as testers or by reading.
 - [python-writer-interrupts](bug-python-writer-interrupts.md): Ctrl-C let a checkpoint commit wrong values.
 - [quota-own-intents](bug-quota-own-intents.md): A quota counted a write against itself.
 - [read-existence-check](bug-read-existence-check.md): Reads took one validated epoch for an interval.
+- [rebuilt-arrays-stay-narrow](bug-rebuilt-arrays-stay-narrow.md): Arrays that a rebuild has narrowed are not widened (open).
 - [rebuilt-server-refuses-own-disk](bug-rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
 - [recovery-with-retired-seeds](bug-recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
 - [refused-define](bug-refused-define.md): A refused define had effects.
@@ -345,6 +347,7 @@ Models found these, as testers or by reading.
 - [replica-on-foreign-disk](bug-replica-on-foreign-disk.md): At an upgrade, a server stored index replicas on a foreign disk before it refused it.
 - [reserve-starves-raft-log](bug-reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
 - [restarted-timers](bug-restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
+- [restore-hides-credentials](bug-restore-hides-credentials.md): After a restore, later credentials work but are not listed (open).
 - [restore-misses-voter](bug-restore-misses-voter.md): After a restore that missed one voter, the groups stayed unserved.
 - [restore-over-files](bug-restore-over-files.md): A backup that is copied over one server's files stops the pool (open).
 - [resumed-retention](bug-resumed-retention.md): Resumed retention deleted the last checkpoint.

@@ -13,3 +13,4 @@ rank's flushed puts.
 backup, a restore is still undetected if it overwrites the files in place, or if that start followed another restore.
 
 **Tests.** `a_failed_write_keeps_only_an_original_marker_and_is_repeated`, and the case `missing_run_marker_hides_restore`.
+The case `full_disks_hide_restore`, in which the start follows another restore, is expected to fail.

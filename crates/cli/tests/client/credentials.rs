@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use epochstore_client::{Pool, PoolFile, ReadPosition};
+use epochstore_client::{KeyRange, Pool, PoolFile, ReadPosition};
 use epochstore_dataset::{CheckpointSelector, Run};
 use epochstore_protocol::*;
 use epochstore_transport::{Connector, Payload};
@@ -201,6 +201,27 @@ async fn derived_credential_does_not_reach_a_later_container() {
     assert_eq!(administrator.create_container("storm", Default::default()).await.unwrap().get_id(), next_id);
     let result = async { Pool::connect(&path).await?.open_container("storm").await }.await;
     assert!(result.is_err(), "a credential without a container nonce opened a later container");
+}
+
+/// An expected failure: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "a read-only credential moved the epochs of another container")]
+async fn reader_does_not_move_epochs_of_another_container() {
+    const LEAD: Duration = Duration::from_secs(50 * 60);
+    let cluster = start_cluster(5);
+    let pool_file = PoolFile::load(&cluster.get_pool_path()).unwrap();
+    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let role = Role::ReadOnly(administrator.create_container("storm", Default::default()).await.unwrap().get_id());
+    let other = administrator.create_container("other", Default::default()).await.unwrap();
+    let array = other.open_or_create_byte_array("data").await.unwrap();
+    let start_time = array.write_bytes(0, vec![1u8]).await.unwrap().to_unix_time();
+    let (reader, future_epoch) = (connect_with_role(&pool_file, role).await, Epoch::from_unix_time(start_time + LEAD));
+    let object = reader.open_container("storm").await.unwrap().open_object(ObjectId(1)).unwrap();
+    reader.get_session().observe_epoch(future_epoch);
+    // A refusal is correct too.
+    let _ = object.list_dkeys(&KeyRange::default(), &ReadPosition::Epoch(future_epoch)).await;
+    let epoch = array.write_bytes(0, vec![2u8]).await.unwrap();
+    assert!(epoch < future_epoch, "a read-only credential moved the epochs of another container by {LEAD:?}");
 }
 
 #[tokio::test]
