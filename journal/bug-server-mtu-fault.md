@@ -16,6 +16,7 @@ A tester whose bursts reach nobody asks three peers to test it.
 **Cost.** Two new requests in wire format 5. A reported server gets four connections and 20 KiB from each reporter, at most every 4 s. Calls wait 10 to 20 s for the
 exclusion. A server that still transfers payloads in the faulty direction, with a client on its own host for example, is not excluded.
 A policer that small packets saturate has the same effect as the fault: behind one of 20 kB/s, with 24 clients, a server was marked down in two of three runs of 50 s.
+That bug is open and has no test: four runs of 25 to 45 s, with 24 writers in one process, did not reproduce it.
 
 **Tests.** `reports_exclude_only_the_server_that_receives_no_large_requests`, and the cases `server_mtu_fault_stops_writes` and
 `leader_mtu_fault_stops_pool`. With 24 clients for 50 s, no server failed the test or was marked down under 20% loss, 50% loss of large packets,
