@@ -272,8 +272,11 @@ Models found these, as testers or by reading.
 - [modification-time-order](bug-modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](bug-modification-times.md): Modification times were replaced.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.
+- [mount-core-signal](bug-mount-core-signal.md): SIGQUIT or SIGABRT left a mount's process unkillable.
 - [mount-deadlocks](bug-mount-deadlocks.md): The mount waited for itself.
 - [mount-exit](bug-mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
+- [mount-exit-modification-time](bug-mount-exit-modification-time.md): Writes during a mount's exit kept the old modification time.
+- [mount-forced-unmount](bug-mount-forced-unmount.md): A forced unmount stored a part of a write twice.
 - [mount-handled-signals](bug-mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
 - [mount-interrupted-change](bug-mount-interrupted-change.md): A change took effect after `EINTR` (K20).
 - [mount-kernel-size](bug-mount-kernel-size.md): The kernel used an outdated size of a mounted file.

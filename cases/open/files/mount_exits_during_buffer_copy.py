@@ -1,4 +1,4 @@
-"""SIGTERM and SIGKILL end a mount while it copies a `write` buffer that maps one of its own files (FS12).
+"""Each of `SIGNALS` ends a mount while it copies a `write` buffer that maps one of its own files (FS12).
 
 The buffer is a sparse file's mapping with MADV_RANDOM, so the copy takes a request for each page. The servers are
 paused, so that one such request is unanswered. The write must stay atomic. Control: no write. The case needs root.
@@ -18,6 +18,7 @@ from leads_support import pause_servers
 from support import MIB, LocalPool, assert_true, run_case, wait_until
 
 SOURCE_BYTES = 256 * MIB
+SIGNALS = (signal.SIGTERM, signal.SIGKILL, signal.SIGQUIT, signal.SIGABRT)
 # On x86-64 and AArch64.
 PROCESS_VM_READV_NUMBERS = ("310 ", "270 ")
 
@@ -57,11 +58,13 @@ def check_exit(pool: LocalPool, signal_number: signal.Signals) -> bool:
 
 
 def check_behaviour(pool: LocalPool) -> str:
+    # A shell's background job inherits SIG_IGN.
+    signal.signal(signal.SIGQUIT, signal.SIG_DFL)
     with mount_container(pool, "observer") as mount:
         for name in ("source", "target"):
             (mount / name).touch()
         os.truncate(mount / "source", SOURCE_BYTES)
-        names = [number.name for number in (signal.SIGTERM, signal.SIGKILL) if not check_exit(pool, number)]
+        names = [number.name for number in SIGNALS if not check_exit(pool, number)]
         assert_true(not names, f"the mount's process still existed 40 s after {names}")
         size = (mount / "target").stat().st_size
         assert_true(size in (0, SOURCE_BYTES), f"the interrupted write has stored size={size} of {SOURCE_BYTES} bytes")

@@ -6,6 +6,19 @@ use std::task::Poll;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 const SIGNAL_KINDS: [SignalKind; 3] = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+/// The signals whose default action dumps core.
+const CORE_SIGNALS: [libc::c_int; 10] = [
+    libc::SIGABRT,
+    libc::SIGBUS,
+    libc::SIGFPE,
+    libc::SIGILL,
+    libc::SIGQUIT,
+    libc::SIGSEGV,
+    libc::SIGSYS,
+    libc::SIGTRAP,
+    libc::SIGXCPU,
+    libc::SIGXFSZ,
+];
 
 /// SIGINT, SIGTERM and SIGHUP. One that arrives between the registration and the wait stays pending.
 pub struct TerminationSignals(Vec<Signal>);
@@ -27,6 +40,31 @@ impl TerminationSignals {
         })
         .await;
     }
+}
+
+/// Makes each of [`CORE_SIGNALS`] that is not ignored terminate the process without a core dump.
+pub fn disable_core_dumps() -> io::Result<()> {
+    // Clearing the dumpable flag earlier would deny a user other than root the process's files in `/proc`.
+    extern "C" fn handle_signal(number: libc::c_int) {
+        // SAFETY: both calls are async-signal-safe and take no pointer. `SA_RESETHAND` has restored the default action.
+        unsafe {
+            libc::prctl(libc::PR_SET_DUMPABLE, 0_usize);
+            libc::raise(number);
+        }
+    }
+    for number in CORE_SIGNALS.into_iter().filter(|&number| !is_ignored(SignalKind::from_raw(number))) {
+        // SAFETY: zeros are a valid `sigaction`, and `handle_signal` is async-signal-safe.
+        let result = unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            action.sa_sigaction = handle_signal as *const () as libc::sighandler_t;
+            action.sa_flags = libc::SA_RESETHAND | libc::SA_ONSTACK;
+            libc::sigaction(number, &raw const action, std::ptr::null_mut())
+        };
+        if result != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
 }
 
 fn is_ignored(kind: SignalKind) -> bool {

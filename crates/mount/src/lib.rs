@@ -88,6 +88,8 @@ pub async fn serve_mount(
         () = termination => unmounter.unmount(),
         never = state.run_maintenance() => match never {},
     };
+    // A write sends notifications, and `close_files` must store its modification time.
+    state.stop_writes().await;
     tokio::join!(state.blocking_calls.stop_calls(), state.close_files());
     state.backing_files.lock().take();
     result

@@ -92,6 +92,11 @@ impl MountState {
         is_unused
     }
 
+    /// Waits for the commits of writes that are in progress, and makes all later ones fail. Appends are exempt.
+    pub(crate) async fn stop_writes(&self) {
+        std::mem::forget(self.exit_lock.write().await);
+    }
+
     /// Does what closing every descriptor would. All data is committed already, so a failure is only printed.
     pub(crate) async fn close_files(&self) {
         let open_files = std::mem::take(&mut *self.open_files.lock());

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 
 use fuser::{Filesystem, INodeNo, Notifier, Session};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::blocking_calls::BlockingCalls;
 
@@ -32,6 +33,13 @@ pub(crate) struct KernelNotifier {
 impl KernelNotifier {
     pub(crate) fn new(session: &Session<impl Filesystem>, blocking_calls: BlockingCalls) -> io::Result<Self> {
         Ok(Self { notifier: session.notifier(), device: session.as_fd().try_clone_to_owned()?.into(), blocking_calls })
+    }
+
+    /// Returns whether the FUSE connection has ended, as after `umount -f`. The kernel reports that before any blocked
+    /// caller returns.
+    pub(crate) fn is_disconnected(&self) -> bool {
+        let mut descriptors = [PollFd::new(&self.device, PollFlags::empty())];
+        poll(&mut descriptors, Some(&Timespec::default())).is_ok() && descriptors[0].revents().contains(PollFlags::ERR)
     }
 
     /// Raises the kernel's size of a file to at least `size`, and makes it ignore the replies that are in flight.

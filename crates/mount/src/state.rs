@@ -50,6 +50,8 @@ pub(crate) struct MountState {
     /// The listing of each open directory handle that has been read.
     pub(crate) listings: Mutex<HashMap<FileHandle, Arc<[DirectoryEntry]>>>,
     pub(crate) detached_changes: DetachedChanges,
+    /// Shared during the commit of a write other than an append, and exclusive once the mount exits.
+    pub(crate) exit_lock: tokio::sync::RwLock<()>,
     pub(crate) call_budget: Arc<WriteBudget>,
     pub(crate) blocking_calls: BlockingCalls,
     pub(crate) lookup_history: LookupHistory,
@@ -103,6 +105,7 @@ impl MountState {
             unlinked_files: Mutex::default(),
             listings: Mutex::default(),
             detached_changes: DetachedChanges::default(),
+            exit_lock: Default::default(),
             call_budget: WriteBudget::new(CALL_BUDGET_BYTES),
             blocking_calls: BlockingCalls::default(),
             lookup_history: LookupHistory::default(),

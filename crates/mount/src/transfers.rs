@@ -11,6 +11,7 @@ use futures::FutureExt;
 use crate::caller::{WriteCall, check_page_read, find_write_call};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_cancellable, run_query};
+use crate::notifications::KernelNotifier;
 use crate::state::{MountState, print_error};
 use crate::write_calls::PartialCall;
 
@@ -98,6 +99,10 @@ impl MountState {
             None => run_query(context, PartialCall::begin_call(call, self, offset, &request).map(Ok)).await?,
         };
         if !previous.is_some_and(|previous| previous.is_committed) {
+            // `call` and `data` are valid only if the caller was still blocked after they had been read.
+            if self.notifier.get().is_some_and(KernelNotifier::is_disconnected) {
+                return Err(Errno::ENOTCONN);
+            }
             let target = inode.find_write_target(call, open_flags, offset)?;
             self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?;
         }
@@ -121,7 +126,12 @@ impl MountState {
         inode.begin_size_increase(offset + data.len() as u64)?;
         let write = |state: Arc<Self>| {
             let inode = inode.clone();
-            async move { inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await }
+            async move {
+                // The commit of an append includes the modification time, so the exit need not wait for it.
+                let guard = (target == WriteTarget::Offset).then(|| state.exit_lock.try_read());
+                let _guard = guard.transpose().map_err(|_| Errno::ENOTCONN)?;
+                inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await
+            }
         };
         let Err(size) = self.run_change(context, Repetition::Unsafe, write).await? else {
             return Ok(());

@@ -8,7 +8,7 @@ use epochstore_client::{Pool, SessionOptions};
 use epochstore_mount::{MountOptions, serve_mount};
 
 use crate::context::Context;
-use crate::signals::TerminationSignals;
+use crate::signals::{TerminationSignals, disable_core_dumps};
 use crate::values::parse_duration;
 
 /// One mount encodes, verifies and copies the data of all processes of a host.
@@ -42,6 +42,8 @@ pub async fn run_command(context: &Context, arguments: Arguments) -> Result<()> 
     ensure!(!session_options.timeout.is_zero(), "timeout=0 would fail every call; it must be positive");
     let container = Pool::connect_with(context.load_pool_file()?, session_options).await?.open_container(&name).await?;
     let mut signals = TerminationSignals::register_unless_ignored()?;
+    // Even with `RLIMIT_CORE=0`, a dump keeps `/dev/fuse` open until all threads stop, and one may wait for this mount.
+    disable_core_dumps()?;
     let options = MountOptions { snapshot, allows_other_users: allow_other, has_local_locks: local_locks };
     let result = serve_mount(container, &directory, &options, signals.wait_for_signal()).await;
     result.with_context(|| format!("the FUSE mount of container {name:?} at {} failed", directory.display()))
