@@ -2,7 +2,7 @@
 
 pub(crate) use epochstore_client::run_settings::AttemptStatus;
 use epochstore_client::run_settings::{LAST_RECORD_AKEY, SETTINGS_DKEY};
-use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
+use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, RetryTimer};
 use serde::{Deserialize, Serialize};
 
 use crate::format::open_attempt_object;
@@ -71,18 +71,27 @@ pub(crate) async fn load_status(
 
 /// Removes an attempt's data from the latest state, and the incremental arrays as `array_removal` says. Then sets its
 /// record to `status`, or removes it. It works in a full pool, since it needs only deletions to succeed.
+///
+/// Fails if rollbacks keep restoring the record for the whole timeout. The attempt then stays a leftover.
 pub(crate) async fn remove_attempt(
     object: &Object,
     attempt: AttemptId,
     array_removal: ArrayRemoval,
     status: Option<AttemptStatus>,
 ) -> Result<()> {
+    let mut timer = RetryTimer::for_session(object.get_container().get_pool().get_session());
     loop {
         let record =
             object.get(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), &ReadPosition::Latest).await?;
         remove_data(object, attempt, array_removal).await?;
         if finish_record(object, attempt, record.value.map(|record| record.epoch), status).await? {
             return Ok(());
+        }
+        if !timer.wait_for_retry().await {
+            return Err(Error::Unavailable(format!(
+                "cannot remove the attempt of step {}: rollbacks or other removals changed its record until the timeout",
+                attempt.step
+            )));
         }
     }
 }
