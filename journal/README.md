@@ -160,6 +160,7 @@ current ones.
 
 Models found these, as testers or by reading.
 
+- [abort-starved-by-rollbacks](bug-abort-starved-by-rollbacks.md): Repeated rollbacks kept an abort from returning.
 - [aborted-restart-refuses-first-step](bug-aborted-restart-refuses-first-step.md): A job that aborted its restart and deleted all checkpoints could not start with a partial write.
 - [absent-key-deletions](bug-absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
 - [accepted-loss-breaks-incremental](bug-accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints were unreadable.
@@ -284,6 +285,7 @@ Models found these, as testers or by reading.
 - [mount-mapping-error](bug-mount-mapping-error.md): Another process took a mapping's error.
 - [mount-opens](bug-mount-opens.md): Opens on a mount raced with removals.
 - [mount-permissions](bug-mount-permissions.md): Permissions were decided from cached attributes.
+- [mount-read-reclaimed-epoch](bug-mount-read-reclaimed-epoch.md): A read on a mount that outlasted the history window was torn.
 - [mount-rename-below-moved-directory](bug-mount-rename-below-moved-directory.md): A rename below a moved directory always failed.
 - [mount-renames](bug-mount-renames.md): The kernel decided renames and removals from outdated lookups.
 - [mount-repeated-append](bug-mount-repeated-append.md): The mount dropped an append that repeated a short one.

@@ -11,7 +11,6 @@ requests read at that epoch. They still use the bytes that were read ahead.
 
 **Cost,** not measured. A request above 64 KiB reads `/proc` once, or three times in a longer call, which also makes one more lookup.
 
-**Open.** Unidentified reads keep one epoch per request. If aggregation reclaims the epoch during a call, the rest uses a later one, because an
-error would reach the program as a short count.
+**Open.** Unidentified reads keep one epoch per request. A read whose epoch is reclaimed had [a later fix](bug-mount-read-reclaimed-epoch.md).
 
 **Tests.** The case `mount_long_read_is_torn`. `test_long_read_returns_current_bytes_holes_and_size` covers holes, vectors and the file's end.

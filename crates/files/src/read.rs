@@ -23,10 +23,10 @@ const RANGE_COUNT_MAX: usize = 1 << 16;
 
 /// The state of a file's range at one epoch, for a read in several parts. It does not keep that epoch from aggregation.
 #[derive(Clone, Copy, Debug)]
-pub struct RangeVersion {
-    epoch: Epoch,
+pub(crate) struct RangeVersion {
+    pub(crate) epoch: Epoch,
     /// The end of the range, or of the file if that is lower.
-    end: u64,
+    pub(crate) end: u64,
 }
 
 /// What a handle has learned since its `cache_version` became `version`.
@@ -107,32 +107,29 @@ impl File {
         Ok(read_bytes)
     }
 
-    /// Returns the version of `length` bytes from `offset` that [`Self::read_at`] would read now.
-    pub async fn find_range_version(&self, offset: u64, length: u64) -> Result<RangeVersion> {
+    /// Returns the version of `length` bytes from `offset` that [`Self::read_at`] would read now, at an epoch of at least
+    /// `minimum`.
+    pub(crate) async fn find_range_version(&self, offset: u64, length: u64, minimum: Epoch) -> Result<RangeVersion> {
         self.wait_for_writes().await?;
         let end = offset.saturating_add(length).min(FILE_BYTES_MAX);
         let (data, position) = (&self.0.data, self.0.file_system.get_position());
         let summary = data.find_written(&[(offset.min(end)..end).into()], &position).await;
         let summary = summary.map_err(|error| convert_data_error(data, error))?;
-        if summary.written.iter().any(|written| written.start[0] + written.count[0] >= end) {
+        if summary.epoch >= minimum && summary.written.iter().any(|written| written.start[0] + written.count[0] >= end)
+        {
             return Ok(RangeVersion { epoch: summary.epoch, end });
         }
-        let size = self.refresh_size(summary.epoch).await?;
+        let size = self.refresh_size(summary.epoch.max(minimum)).await?;
         Ok(RangeVersion { epoch: size.epoch, end: end.min(size.byte_count) })
     }
 
-    /// Like [`Self::read_at`] for a part of the range of `version`. Returns `None` if its epoch has been reclaimed.
-    pub async fn read_version_at(
-        &self,
-        version: RangeVersion,
-        offset: u64,
-        buffer: &mut [u8],
-    ) -> Result<Option<usize>> {
+    /// Like [`Self::read_at`] for a part of the range of `version`.
+    pub(crate) async fn read_version_at(&self, version: RangeVersion, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let byte_count = version.end.saturating_sub(offset).min(buffer.len() as u64);
         let (target, padding) = buffer.split_at_mut(byte_count as usize);
         padding.fill(0);
         if target.is_empty() {
-            return Ok(Some(0));
+            return Ok(0);
         }
         let (read_ahead, size) = {
             let cache = self.lock_cache();
@@ -141,8 +138,7 @@ impl File {
         };
         let selections = [(offset..offset + byte_count).into()];
         match self.0.data.read_recent_into((&read_ahead, size), &selections, version.epoch, target).await {
-            Ok(()) => Ok(Some(target.len())),
-            Err(Error::EpochReclaimed { .. }) => Ok(None),
+            Ok(()) => Ok(target.len()),
             Err(error) => Err(convert_data_error(&self.0.data, error)),
         }
     }

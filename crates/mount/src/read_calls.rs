@@ -3,7 +3,7 @@
 //! The kernel divides a read into requests of 256 pages, and another host's write can commit between two. So the first request
 //! determines the version of the call's whole range. No lock or buffer is held until the next one, which may never arrive.
 
-use epochstore_files::RangeVersion;
+use epochstore_files::RangeRead;
 use fuser::FileHandle;
 use fuser::asynchronous::{RequestContext, Result};
 
@@ -17,16 +17,14 @@ use crate::write_calls::{CALL_BYTES_LIMIT, sum_lengths};
 const UNIDENTIFIED_REQUEST_BYTES_MAX: usize = 64 << 10;
 
 /// A thread's identified read of which further requests may follow.
-#[derive(Clone, Copy)]
 pub(crate) struct PartialRead {
     call: ReadCall,
-    version: RangeVersion,
-    next_offset: u64,
-    end: u64,
+    progress: RangeRead,
 }
 
 impl Inode {
-    /// Like [`Self::read_bytes`], at the epoch of the call's earlier requests unless that has been reclaimed.
+    /// Like [`Self::read_bytes`], at one epoch with the call's earlier requests. After those, the kernel turns an error
+    /// into a short count.
     pub(crate) async fn read_call_part(
         &self,
         state: &MountState,
@@ -36,17 +34,14 @@ impl Inode {
         buffer: &mut [u8],
     ) -> Result<usize> {
         let reader = self.get_reader(handle)?;
-        if let Some(read) = self.find_partial_read(state, context, handle, offset, buffer.len()).await?
-            && let Some(byte_count) =
-                reader.read_version_at(read.version, offset, buffer).await.map_err(report_error)?
-        {
-            let next_offset = offset + byte_count as u64;
-            if byte_count == buffer.len() && next_offset < read.end {
-                self.store_partial_read(handle, context.pid(), PartialRead { next_offset, ..read });
-            }
-            return Ok(byte_count);
+        let Some(mut read) = self.find_partial_read(state, context, handle, offset, buffer.len()).await? else {
+            return self.read_bytes(handle, offset, buffer).await;
+        };
+        let byte_count = read.progress.read_next_part(&reader, buffer).await.map_err(report_error)?;
+        if byte_count == buffer.len() && !read.progress.get_remaining_range().is_empty() {
+            self.store_partial_read(handle, context.pid(), read);
         }
-        self.read_bytes(handle, offset, buffer).await
+        Ok(byte_count)
     }
 
     /// Continues or begins the call of a request. Returns `None` if the call is unidentified or has no other request.
@@ -59,8 +54,9 @@ impl Inode {
         request_bytes: usize,
     ) -> Result<Option<PartialRead>> {
         if let Some(previous) = self.take_partial_read(handle, context.pid())
-            && previous.next_offset == offset
-            && request_bytes as u64 <= previous.end - offset
+            && let remaining_range = previous.progress.get_remaining_range()
+            && remaining_range.start == offset
+            && request_bytes as u64 <= remaining_range.end - offset
             && let Some(call) = find_read_call(context, self.get_number(), 0).await
             && previous.call.is_same_call(&call, offset)
         {
@@ -75,7 +71,8 @@ impl Inode {
         if total_bytes <= request_bytes as u64 {
             return Ok(None);
         }
-        let version = self.get_reader(handle)?.find_range_version(offset, total_bytes).await.map_err(report_error)?;
-        Ok(Some(PartialRead { call, version, next_offset: offset, end: offset.saturating_add(total_bytes) }))
+        let range = offset..offset.saturating_add(total_bytes);
+        let progress = RangeRead::begin_read(&self.get_reader(handle)?, range).await.map_err(report_error)?;
+        Ok(Some(PartialRead { call, progress }))
     }
 }

@@ -3,6 +3,7 @@
 //! A read looks up all its pieces at one epoch, then fetches stripe by stripe. If a stripe is unreadable, rebuild or
 //! aggregation may have moved its data, so the undelivered pieces are looked up again, at the same epoch.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -105,6 +106,19 @@ impl Array {
     pub async fn find_written(&self, selections: &[Selection], position: &ReadPosition) -> Result<ReadSummary> {
         let (pieces, _) = self.cut_selections(selections, None)?;
         self.read_pieces(selections, &pieces, position, None::<&mut BufferSink>).await
+    }
+
+    /// Returns a hash of where the written parts of `selection` are stored at `epoch`, for an array without a name. Stripes
+    /// are immutable, so equal hashes mean equal bytes. Aggregation can change the hash of unchanged bytes.
+    pub async fn hash_extents(&self, selection: Selection, epoch: Epoch) -> Result<u64> {
+        let (pieces, _) = self.cut_selections(&[selection], None)?;
+        let position = ReadPosition::Epoch(epoch);
+        let mut view = self.open_view(&position).await?;
+        let reads = retry_read!(view, self.look_up_pieces(&mut view, pieces.clone()).await)?.value;
+        let parts = reads.iter().flat_map(|read| read.parts.iter().map(|part| (read.location.id, part)));
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let hashes = parts.map(|(stripe, part)| hasher.hash_one((stripe, part.source.offset, &part.piece.region)));
+        Ok(hashes.fold(0, u64::wrapping_add))
     }
 
     /// Like [`Self::read_into`] with a fill of zeros, for a byte array without a name. `read_ahead` replaces that of this
