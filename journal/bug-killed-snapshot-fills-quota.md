@@ -5,8 +5,12 @@ retention had deleted enough.
 
 **Cause.** The dead client's provisional pin holds the horizon until it expires, and a quota's refusal is retried for only 5 s.
 
-**Considered, and not built.** An urgent advance could drop the pins. In the apply path, that would refuse snapshots that a log of
+**Considered.** An urgent advance could drop the pins. In the apply path, that would refuse snapshots that a log of
 0.4.0 has acknowledged. As a new log entry, it cannot distinguish a dead client from one that awaits a failover, whose snapshots would
 then fail near a quota. A refusal that reports the pin's remaining lifetime, so that the writer waits, would make one client wait for another.
+
+**Tried later.** In a prototype of that log entry, an urgent advance dropped the container's pins that were over 2 s old. The case passed,
+and a client that was paused 18 times for about 3 s got no error, each in one run. It was not kept, because it changes the encoding of the
+pool service's log, and eight slow attempts in a row would fail a snapshot in a full pool, where snapshots must keep working.
 
 **Test.** The expected failure `killed_snapshot_fills_quota`.

@@ -9,4 +9,8 @@ a larger reserve, but cannot on a file system that is already full.
 **Considered, and not built.** Appending to the recovered head needs its tail erased durably first. Otherwise a batch behind a torn one,
 which has the segment's salt, can become valid again. That changes what recovery may assume after a power loss.
 
+Punching holes in the segments' unused blocks was also considered. After the case's first start, the head had 1,960 to 1,988 KiB of zero
+blocks, and one other segment 328 to 680 KiB. A new segment needs 2,048 KiB, so the head alone never suffices, and the process that filled
+the file system can take the blocks first.
+
 **Test.** The expected failure `upgraded_full_disk_fails_second_start`.
