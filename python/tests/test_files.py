@@ -317,6 +317,7 @@ def test_binary_lines_match_those_of_bytes_io(run: epochstore.Run) -> None:
         assert file.read(2**60) == expected.getvalue()
 
 
+@pytest.mark.timeout(120)
 def test_appends_of_two_files_reach_a_live_reader(run: epochstore.Run) -> None:
     first, second = [FileSystem(run).open("log", "ab") for _ in range(2)]
     with FileSystem(run).open("log") as reader:

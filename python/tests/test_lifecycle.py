@@ -154,6 +154,7 @@ def test_write_waits_for_the_space_of_a_killed_writer(small_pool: LocalPool) -> 
     assert (run.open_checkpoint()["field"][:] == 1).all()
 
 
+@pytest.mark.timeout(240)
 def test_killed_put_is_listed_until_the_servers_free_it() -> None:
     # The put leaves so little space that its hidden array expires after one minute.
     with start_local_pool(6, "--capacity", "80MiB") as pool:

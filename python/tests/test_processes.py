@@ -137,6 +137,7 @@ def test_threads_share_handles(run: epochstore.Run) -> None:
         assert list(threads.map(read_row, [run.open_checkpoint()["v"]] * 64, range(64))) == [[n] for n in range(64)]
 
 
+@pytest.mark.timeout(120)
 def test_reader_is_released_when_closed_or_collected(run: epochstore.Run) -> None:
     with run.begin_checkpoint(0) as checkpoint:
         checkpoint.define("v", 1, "i8")
