@@ -1,12 +1,12 @@
-# An fsspec file in text mode returned stale bytes
+# An fsspec file in text mode returns stale bytes (open)
 
 **Found** by a model, as a tester. `readline` returned a line 4 s after its overwrite.
 
 **Cause.** `io.TextIOWrapper` keeps its decoded buffer without a time limit, as for a local file.
 
-**Fix.** `FileSystem.open` and `fsspec.open` return a subclass whose reads first seek to the current position if the buffer is 0.1 s old, which is
-the limit of a [binary loop](bug-fsspec-stale-line-loop.md). The seek restores the decoder's state, and does not sync. Compressed and cached files keep their buffers.
+**Open.** A current line takes one request per line, which was [tried and undone](bug-fsspec-stale-line-loop.md) for binary files at 140 times the
+processor time. The case `text_file_reads_stale_bytes` is expected to fail.
 
-**Cost.** Three Python calls per line, and a repeated read of up to 8 KiB each 0.1 s. A replaced file raises `ESTALE` then, and not only at the buffer's end.
-
-**Tests.** `test_text_buffer_expires`. Case: `text_file_reads_stale_bytes`.
+**Tried and undone.** Reads called `seek(tell())` if the buffer was 0.1 s old. A model, as a tester, found that `tell` omits the decoder's state at the end of
+the file: appended big-endian UTF-16 was decoded wrongly, and ISO-2022 crashed Python 3.11. With `\r` line ends, `seek` raised after a rewrite.
+`test_text_file_decodes_appended_lines` covers the first two.

@@ -1,10 +1,9 @@
-"""Limits the age of the characters that a file in text mode has read ahead."""
+"""Lets threads share the reads of a file in text mode."""
 
 from __future__ import annotations
 
 import io
-import threading
-import time
+from collections.abc import Callable
 from typing import Any
 
 from fsspec.core import PickleableTextIOWrapper
@@ -13,38 +12,19 @@ from epochstore import _open_files
 
 
 class TextFile(io.TextIOWrapper):
-    """A read first discards a buffer that is older than that of a binary file's loop can be."""
-
-    _buffer_deadline = 0.0
-    _discarding_thread_id: int | None = None
+    """Serializes reads. A refill releases the GIL, and a concurrent one would replace the decoded characters."""
 
     def read(self, size: int | None = -1, /) -> str:
-        self._discard_expired_buffer()
-        return super().read(size)
+        return _read_under_lock(self.buffer, super().read, size)
 
     def readline(self, size: int = -1, /) -> str:  # type: ignore[override]
-        self._discard_expired_buffer()
-        return super().readline(size)
+        # The inherited `__next__` calls this method.
+        return _read_under_lock(self.buffer, super().readline, size)
 
-    def __next__(self) -> str:  # type: ignore[override]
-        # The inherited method disables `tell`.
-        if line := self.readline():
-            return line
-        raise StopIteration
 
-    def flush(self) -> None:
-        # `tell` and `seek` call this method. A sync would also discard the file system's read-ahead.
-        if self._discarding_thread_id != threading.get_ident():
-            super().flush()
-
-    def _discard_expired_buffer(self) -> None:
-        if (now := time.monotonic()) >= self._buffer_deadline:
-            try:
-                self._discarding_thread_id = threading.get_ident()
-                self.seek(self.tell())
-            finally:
-                self._discarding_thread_id = None
-            self._buffer_deadline = now + _open_files._LINE_BUFFER_LIFETIME_SECONDS
+@_open_files._serialize_calls
+def _read_under_lock(file: object, read_text: Callable[[Any], str], size: int | None) -> str:
+    return read_text(size)
 
 
 class _PickleableTextFile(TextFile, PickleableTextIOWrapper):  # type: ignore[misc]

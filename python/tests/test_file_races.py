@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import concurrent.futures
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +13,7 @@ import pytest
 from fsspec.callbacks import Callback
 
 import epochstore
+from epochstore._open_files import _LINE_BUFFER_LIFETIME_SECONDS
 from epochstore.files import FileSystem
 
 
@@ -180,25 +183,30 @@ def test_exclusive_creation_through_a_cache_replaces_nothing(run: epochstore.Run
 
 
 @pytest.mark.parametrize("is_url", [False, True])
-@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
-def test_text_buffer_expires(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch, is_url: bool, encoding: str) -> None:
-    def overwrite_lines(letter: str) -> None:
-        with tree.open("file", "r+b") as writer:
-            writer.write((f"ä{letter}\r\n" * 4).encode(encoding))
+def test_threads_read_each_text_line_once(run: epochstore.Run, is_url: bool) -> None:
+    tree, expected = FileSystem(run), [f"{index:05}\n" for index in range(20_000)]
+    tree.pipe_file("file", "".join(expected).encode())
+    url_file = fsspec.open(tree.unstrip_protocol("file"), "r", pool=run.pool.path)
+    with url_file if is_url else tree.open("file", "r") as reader, concurrent.futures.ThreadPoolExecutor(4) as threads:
+        lines = sorted(line for result in threads.map(list, [reader] * 4) for line in result)
+    assert len(lines) == len(expected)
+    assert lines == expected
 
-    monkeypatch.setattr("epochstore._open_files._LINE_BUFFER_LIFETIME_SECONDS", 0)
+
+@pytest.mark.parametrize(
+    ("encoding", "prefix", "line_encoding"), [("utf-16", b"\xfe\xff", "utf-16-be"), ("iso2022_jp", b"", "iso2022_jp")]
+)
+def test_text_file_decodes_appended_lines(
+    run: epochstore.Run, encoding: str, prefix: bytes, line_encoding: str
+) -> None:
     tree = FileSystem(run)
-    tree.touch("file")
-    overwrite_lines("a")
-    url_file = fsspec.open(tree.unstrip_protocol("file"), "r", encoding=encoding, pool=run.pool.path)
-    with url_file if is_url else tree.open("file", "r", encoding=encoding) as reader:
-        assert next(reader) == "äa\n"
-        overwrite_lines("b")
-        assert (next(reader), reader.read(1)) == ("äb\n", "ä")
-        overwrite_lines("c")
-        assert reader.readline() == "c\n"
-        overwrite_lines("d")
-        assert reader.read() == "äd\n"
+    tree.pipe_file("file", prefix + "one\n".encode(line_encoding))
+    with tree.open("file", "r", encoding=encoding) as reader:
+        assert reader.read() == "one\n"
+        with tree.open("file", "ab") as writer:
+            writer.write("two\n".encode(line_encoding))
+        time.sleep(_LINE_BUFFER_LIFETIME_SECONDS)
+        assert reader.read() == "two\n"
 
 
 def test_update_bypasses_block_cache(run: epochstore.Run, tmp_path: Path) -> None:
