@@ -2,6 +2,8 @@
 
 The first commit removes the metadata documents, so that the nodes vanish at once, and stores a marker. The keys that
 are older than the marker are garbage. The deleter removes them, or else the next creation of a node in the directory.
+
+A rollback gives the marker and all keys one epoch. Then only the Zarr keys that belong to no node are garbage.
 """
 
 from __future__ import annotations
@@ -11,6 +13,7 @@ import contextlib
 import functools
 import json
 import posixpath
+import re
 from collections.abc import Iterator
 
 from epochstore._zarr_calls import ARRAY_DOCUMENT_NAMES, NODE_DOCUMENT_NAMES
@@ -27,6 +30,7 @@ from epochstore._zarr_updates import ConditionalStore, Conditions, Updates
 from epochstore.errors import Error, NoSpaceError, OutcomeUnknownError
 
 _DOCUMENT_NAMES = (*NODE_DOCUMENT_NAMES, ".zattrs", ".zmetadata")
+_CHUNK_NAME_PATTERN = re.compile(r"(c|[0-9]+)(\.[0-9]+)*")
 
 
 async def delete_directory(store: ConditionalStore, path: str) -> None:
@@ -155,15 +159,22 @@ async def _remove_older_keys(
         keys = _exclude_restored_keys(store, epoch_max, [*outer_documents, *keys])
         for batch in _split_keys([key for key in keys if key not in outer_documents]):
             epochs = zip(batch, store._read_epochs(batch), strict=True)
-            garbage: Conditions = {key: epoch for key, epoch in epochs if epoch is not None and epoch <= epoch_max}
+            garbage: Conditions = {key: epoch for key, epoch in epochs if _may_precede_deletion(key, epoch, epoch_max)}
             if garbage := _exclude_moved_keys(store, path, epoch_max, garbage):
                 store._commit_blobs(conditions | garbage, _build_removals([*garbage]))
 
     await asyncio.to_thread(remove_keys, await _list_keys(store, subdirectory or path))
 
 
+def _may_precede_deletion(key: str, epoch: int | None, deletion_epoch: int) -> bool:
+    if epoch == deletion_epoch:
+        name = posixpath.basename(key)
+        return name in _DOCUMENT_NAMES or _CHUNK_NAME_PATTERN.fullmatch(name) is not None
+    return epoch is not None and epoch < deletion_epoch
+
+
 def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[str]) -> list[str]:
-    """Omit the keys of each node whose document, or that of an ancestor, is newer than `epoch_max`.
+    """Omit the keys of each node whose document, or that of an ancestor, is not older than `epoch_max`.
 
     Creating a node finishes the deletion first, so such a document is from a file copy, which may skip existing files.
     """
@@ -172,7 +183,7 @@ def _exclude_restored_keys(store: ConditionalStore, epoch_max: int, keys: list[s
         posixpath.dirname(key)
         for batch in _split_keys(documents)
         for key, epoch in zip(batch, store._read_epochs(batch), strict=True)
-        if epoch is not None and epoch > epoch_max
+        if epoch is not None and epoch >= epoch_max
     }
     if not restored_paths:
         return keys

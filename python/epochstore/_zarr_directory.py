@@ -138,6 +138,9 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
 
 def remove_deleted_files(file_system: FileSystem, path: str) -> None:
     """Remove the files below the directory `path` that an unfinished deletion has left."""
+    if file_system._intrans:
+        # The copy has no transaction. The deletion has taken effect, whatever the transaction's outcome.
+        file_system = copy.copy(file_system)
     store = FsspecStore.__new__(FsspecStore)
     Store.__init__(store)
     store.fs, store.path = file_system, path

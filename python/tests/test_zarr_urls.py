@@ -245,3 +245,54 @@ xarray.Dataset({"a": ("time", values)}).to_zarr(mapper, append_dim="time")"""
     result = run_program(run, f"import fsspec\nmapper = fsspec.get_mapper(url)\n{source}")
     assert "ZeroDivisionError" in result.stderr
     assert zarr.open_array(open_group(run).store, path="a").shape == (1,)
+
+
+def roll_back_to_current_state(run: epochstore.Run) -> None:
+    """Give all files and markers one epoch."""
+    run.create_snapshot("current")
+    run.roll_back("current")
+
+
+@pytest.mark.parametrize("method", ["copy", "mv"])
+def test_rollback_keeps_files_added_after_a_deletion(run: epochstore.Run, method: str) -> None:
+    file_system = FileSystem(run)
+    open_group(run, "staging").create_array("result", data=np.arange(4))
+    open_group(run, "empty")
+    interrupt_deletion(run)
+    getattr(file_system, method)("staging/result", "data.zarr/result", recursive=True)
+    file_system.pipe_file("data.zarr/notes/1.txt", b"1")
+    roll_back_to_current_state(run)
+    url, options = f"epochstore://{run.name}/data.zarr/result", {"pool": run.pool.path}
+    assert zarr.open_array(url, mode="r", storage_options=options)[:].tolist() == [0, 1, 2, 3]
+    file_system.copy("empty/", "data.zarr", recursive=True)
+    assert not open_group(run).create_array("a/b", shape=12, dtype="u1", chunks=(1,), fill_value=0)[:].any()
+    assert open_group(run)["result"][:].tolist() == [0, 1, 2, 3]
+    assert file_system.cat_file("data.zarr/notes/1.txt") == b"1"
+
+
+def test_deletion_is_finished_after_a_rollback(run: epochstore.Run) -> None:
+    interrupt_deletion(run)
+    roll_back_to_current_state(run)
+    open_group(run)
+    assert FileSystem(run).find("data.zarr") == ["/data.zarr/zarr.json"]
+
+
+@pytest.mark.xfail(reason="a rollback erases the order of the epochs", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(("path", "is_expected"), [("data.zarr/notes/1", True), ("data.zarr/x/y/z/zarr.json", False)])
+def test_rollback_keeps_the_scope_of_a_deletion(run: epochstore.Run, path: str, is_expected: bool) -> None:
+    open_group(run).create_group("x/y/z")
+    interrupt_deletion(run)
+    FileSystem(run).pipe_file("data.zarr/notes/1", b"1")
+    roll_back_to_current_state(run)
+    open_group(run)
+    assert FileSystem(run).exists(path) == is_expected
+
+
+def test_upload_in_a_transaction_omits_deleted_chunks(run: epochstore.Run, tmp_path: Path) -> None:
+    file_system = FileSystem(run)
+    zarr.create_array(tmp_path / "b", shape=12, dtype="u1", chunks=(1,), fill_value=0)[11] = 2
+    interrupt_deletion(run)
+    with file_system.transaction:
+        file_system.put(f"{tmp_path}/b/", "data.zarr/a/b", recursive=True)
+        assert not FileSystem(run).exists("data.zarr/a/b/zarr.json")
+    assert open_group(run, "data.zarr/a")["b"][:].tolist() == [0] * 11 + [2]
