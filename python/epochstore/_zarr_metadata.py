@@ -342,7 +342,7 @@ async def _update_attributes(original: Method, node: Node, new_attributes: dict[
 
     async def apply_change(transaction: Transaction) -> Any:
         if isinstance(node, AsyncArray):
-            await read_outer_shape(transaction, node.path)
+            await read_outer_shape(transaction, node.path, changes_shape=False)
         stored = await _reload_metadata(transaction, node)
         for name in [*filter(_is_attribute_removed.get(), stored.metadata.attributes)]:
             del stored.metadata.attributes[name]

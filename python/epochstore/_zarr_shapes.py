@@ -31,6 +31,8 @@ class ShapeMarker(NamedTuple):
 
     outer_shape: tuple[int, ...]
     is_appending: bool
+    is_distributed: bool = False
+    """Whether the append reads the array's document only after its writes, so that attributes may change meanwhile."""
 
     def build_update(self, path: str) -> Updates:
         """Return the update that stores this marker for the array at `path`."""
@@ -48,12 +50,14 @@ def copy_with_shape(array: AsyncArray[Any], shape: tuple[int, ...]) -> AsyncArra
     return resized
 
 
-async def read_outer_shape(transaction: Transaction, path: str) -> tuple[int, ...] | None:
+async def read_outer_shape(transaction: Transaction, path: str, changes_shape: bool = True) -> tuple[int, ...] | None:
     """Wait for an append in progress, or fence it. Return the marker's shape, and require the marker's version."""
     store, key = transaction.store, format_shape_marker_key(path)
     epoch, deadline = None, 0.0
     while blob := await asyncio.to_thread(store._read_blob, key, 0, None):
         marker = ShapeMarker(*json.loads(blob.data))
+        if marker.is_distributed and not changes_shape:
+            return tuple(marker.outer_shape)
         if blob.epoch != epoch:
             epoch, deadline = blob.epoch, time.monotonic() + _APPEND_TIMEOUT_SECONDS
         if not marker.is_appending:

@@ -19,28 +19,33 @@ from typing import Any, NamedTuple
 import zarr
 from xarray.backends import api
 from xarray.backends.common import ArrayWriter
+from xarray.backends.zarr import DIMENSION_KEY
 from xarray.backends.zarr import ZarrStore as XarrayStore
 from xarray.namedarray.pycompat import is_chunked_array
+from zarr.core.group import get_node
 from zarr.core.sync import sync
 
 from epochstore._process import run_cleanup
-from epochstore._zarr_appends import DistributedAppend
+from epochstore._zarr_appends import AppendMarkers, DistributedAppend
 from epochstore._zarr_calls import set_context
+from epochstore._zarr_deletion import _DOCUMENT_NAMES
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_metadata import AppendedRegion, Resize, append_generation, deferred_resizes, resize_arrays
 from epochstore._zarr_shapes import copy_with_shape
-from epochstore._zarr_transactions import retry_conflicts
-from epochstore._zarr_updates import is_conditional
+from epochstore._zarr_transactions import StaleHandleError, retry_conflicts
+from epochstore._zarr_updates import get_conditional_store, is_conditional
 
 
 class _AppendTarget(zarr.Array):  # type: ignore[type-arg]
     """Repeats an assignment after a conflict, because the next append's region may begin in the same chunk."""
 
-    generation: int | None = None
+    markers: AppendMarkers | None = None
 
     def __setitem__(self, selection: Any, value: Any) -> None:
-        with set_context(append_generation, self.generation):
+        with set_context(append_generation, self.markers.generations.get(self.path) if self.markers else None):
             sync(retry_conflicts(functools.partial(self._async_array.setitem, selection, value)))
+        if self.markers:
+            self.markers.renew_markers(get_conditional_store(self.store_path))
 
 
 class _DeferredAppend(NamedTuple):
@@ -113,6 +118,7 @@ def _append_records(store: Any, writer: Any, resizes: list[Resize], writes: list
 def _open_append(deferred: _DeferredAppend) -> Iterator[None]:
     """Enclose `deferred.writes`, and commit the shapes unless the block raises."""
     append = DistributedAppend(deferred.resizes)
+    known_names = {*deferred.store.array_keys(), *(resize.array.basename for resize in deferred.resizes)}
 
     def abort_writes() -> None:
         # After a failure here, the next change of a shape clears the values.
@@ -122,20 +128,40 @@ def _open_append(deferred: _DeferredAppend) -> Iterator[None]:
     try:
         sync(append.store_markers())
         for _, target, _ in deferred.writes:
-            target.generation = append.generations.get(target.path)
+            target.markers = append.state
         for array, region, values in deferred.regions:
             target = _AppendTarget(array)
-            target.generation = append.generations[array.path]
+            target.markers = append.state
             target[region] = values
         yield
-        sync(append.commit_shapes())
+        sync(append.commit_shapes(functools.partial(_check_added_arrays, deferred, known_names)))
     except BaseException:
-        append.stop_renewal()
-        if append.generations:
+        if append.state.generations:
             run_cleanup(abort_writes)
         raise
-    append.stop_renewal()
     _update_consolidation(deferred.store)
+
+
+async def _check_added_arrays(deferred: _DeferredAppend, known_names: set[str]) -> None:
+    """Refuse the append if an array outside `known_names` would have another length along its dimension."""
+    group, dimension = deferred.store.zarr_group, deferred.store._append_dim
+    lengths = {_find_length(copy_with_shape(array, shape), dimension) for array, shape, _ in deferred.resizes}
+    names = {name async for name in group.store.list_dir(group.path)}
+    for name in names.difference(known_names, _DOCUMENT_NAMES):
+        try:
+            node = await get_node(group.store, (group.store_path / name).path, group.metadata.zarr_format)
+        except FileNotFoundError:
+            continue
+        if isinstance(node, zarr.AsyncArray) and _find_length(node, dimension) not in {None, *lengths}:
+            raise StaleHandleError(
+                f"another writer has added Zarr array {node.name!r} with shape={node.shape} "
+                f"during the append along append_dim={dimension!r}, so no records were added"
+            )
+
+
+def _find_length(array: zarr.AsyncArray[Any], dimension: str) -> int | None:
+    dimensions: Any = getattr(array.metadata, "dimension_names", None) or array.attrs.get(DIMENSION_KEY, ())
+    return dict(zip(dimensions, array.shape, strict=False)).get(dimension)
 
 
 def _update_consolidation(store: Any) -> None:

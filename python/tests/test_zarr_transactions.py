@@ -22,9 +22,9 @@ from zarr.core.buffer import cpu
 import epochstore
 from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates
 from epochstore.zarr_store import ZarrStore
-from local_pool import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+DEFAULT_APPEND_TIMEOUT_SECONDS = _zarr_shapes._APPEND_TIMEOUT_SECONDS
 LAYOUTS = [{"chunks": (2,)}, {"chunks": (1,), "shards": (2,)}, {"chunks": (2,), "zarr_format": 2}]
 
 
@@ -354,7 +354,10 @@ def test_task_of_reverted_append_cannot_overwrite_later_records(store: ZarrStore
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_failed_dask_append_keeps_later_records(store: ZarrStore, is_replaced: bool) -> None:
+@pytest.mark.timeout(120)
+def test_failed_dask_append_keeps_later_records(
+    store: ZarrStore, monkeypatch: pytest.MonkeyPatch, is_replaced: bool
+) -> None:
     def append_and_fail(block: Any) -> None:
         array = zarr.open_array(store, path="a")
         if is_replaced:
@@ -362,6 +365,7 @@ def test_failed_dask_append_keeps_later_records(store: ZarrStore, is_replaced: b
         array.append([3])
         raise_outage()
 
+    monkeypatch.setattr(_zarr_shapes, "_APPEND_TIMEOUT_SECONDS", DEFAULT_APPEND_TIMEOUT_SECONDS)
     build_records([1]).to_zarr(store)
     with pytest.raises(epochstore.UnavailableError, match="injected"):
         build_lazy_records([2], append_and_fail).to_zarr(store, append_dim="time")
@@ -406,16 +410,34 @@ def test_fenced_dask_append_stores_nothing(store: ZarrStore, monkeypatch: pytest
     assert zarr.open_array(store, path="time")[:].tolist() == read_after_growth(store) == [1]
 
 
-def test_dask_append_renews_its_markers(store: ZarrStore) -> None:
-    def wait_for_renewal(block: Any) -> Any:
-        keys = [_zarr_transactions.format_shape_marker_key("a")]
+def test_dask_append_renews_its_markers(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
+    def run_task(sources: Any, targets: Any, **options: Any) -> None:
         initial_epochs = store._read_epochs(keys)
-        wait_until(lambda: store._read_epochs(keys) != initial_epochs)
+        copied_targets.append(pickle.loads(pickle.dumps(targets[0])))
+        copied_targets[0][1:2] = 2
+        assert {*store._read_epochs(keys)}.isdisjoint([None, *initial_epochs])
+
+    copied_targets: list[Any] = []
+    keys = [*map(_zarr_transactions.format_shape_marker_key, ["a", "time"])]
+    build_records([1]).to_zarr(store)
+    monkeypatch.setattr("epochstore._zarr_appends._RENEWAL_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("dask.array.store", run_task)
+    build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
+    # A scheduler may repeat a task after the commit.
+    copied_targets[0][1:2] = 2
+    assert store._read_epochs(keys) == [None, None]
+    assert xarray.open_zarr(store).equals(build_records([1, 2]))
+
+
+def test_attribute_change_does_not_fence_a_dask_append(store: ZarrStore) -> None:
+    def change_attribute(block: Any) -> Any:
+        zarr.open_array(store, path="a").attrs["units"] = "K"
         return block
 
     build_records([1]).to_zarr(store)
-    build_lazy_records([2], wait_for_renewal).to_zarr(store, append_dim="time")
+    build_lazy_records([2], change_attribute).to_zarr(store, append_dim="time")
     assert xarray.open_zarr(store).equals(build_records([1, 2]))
+    assert xarray.open_zarr(store)["a"].attrs == {"units": "K"}
 
 
 def test_delayed_appends_store_their_shapes_at_once(store: ZarrStore) -> None:
@@ -491,6 +513,22 @@ def test_failed_dask_append_stays_aligned_with_a_later_variable(store: ZarrStore
     with pytest.raises(epochstore.UnavailableError, match="injected"):
         build_lazy_records([2], add_variable_and_fail).to_zarr(store, append_dim="time")
     assert xarray.open_zarr(store).sizes == {"time": 1}
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize(("dimension", "length", "expected_length"), [("time", 1, 1), ("time", 2, 2), ("x", 1, 2)])
+def test_computed_dask_append_stays_aligned_with_a_later_variable(
+    store: ZarrStore, zarr_format: int, dimension: str, length: int, expected_length: int
+) -> None:
+    def add_variable(block: Any) -> Any:
+        xarray.Dataset({"b": (dimension, np.ones(length))}).to_zarr(store, mode="a")
+        return block
+
+    build_records([1]).to_zarr(store, zarr_format=zarr_format)
+    refusal = pytest.raises(epochstore.ConditionFailedError, match="has added")
+    with refusal if expected_length == 1 else contextlib.nullcontext():
+        build_lazy_records([2], add_variable).to_zarr(store, append_dim="time")
+    assert xarray.open_zarr(store).drop_vars("b").equals(build_records([1, 2][:expected_length]))
 
 
 def test_assignments_do_not_starve_a_dataset_append(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
