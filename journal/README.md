@@ -242,9 +242,10 @@ Models found these, as testers or by reading.
 - [fsspec-lost-writes](bug-fsspec-lost-writes.md): fsspec files lost queued writes.
 - [fsspec-partial-files](bug-fsspec-partial-files.md): fsspec showed files before they were complete.
 - [fsspec-path-lists](bug-fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.
+- [fsspec-shared-text-file](bug-fsspec-shared-text-file.md): Threads that shared an fsspec text file lost lines.
 - [fsspec-stale-line-loop](bug-fsspec-stale-line-loop.md): A loop over a binary file returned overwritten lines.
 - [fsspec-stale-readline](bug-fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
-- [fsspec-text-buffer](bug-fsspec-text-buffer.md): An fsspec file in text mode returned stale bytes.
+- [fsspec-text-buffer](bug-fsspec-text-buffer.md): An fsspec file in text mode returns stale bytes (open).
 - [fsspec-torn-line](bug-fsspec-torn-line.md): A long line of an fsspec file mixed two writes.
 - [full-quota-stops-aggregation](bug-full-quota-stops-aggregation.md): A full quota stopped aggregation.
 - [get-abandons-lease](bug-get-abandons-lease.md): A long get gave up its lease.
@@ -412,6 +413,7 @@ Models found these, as testers or by reading.
 - [xarray-failed-append](bug-xarray-failed-append.md): A failed xarray append left records of fill values.
 - [xarray-leases](bug-xarray-leases.md): Retention deleted the checkpoints of open datasets.
 - [xarray-masked-as-nan](bug-xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
+- [xarray-paused-dask-worker](bug-xarray-paused-dask-worker.md): A paused Dask worker blocked other writers of its arrays.
 - [xarray-revert-misaligned-variables](bug-xarray-revert-misaligned-variables.md): A reverted xarray append misaligned a new variable.
 - [xarray-vectorized-point](bug-xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
 - [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
@@ -426,6 +428,7 @@ Models found these, as testers or by reading.
 - [zarr-pickled-shards](bug-zarr-pickled-shards.md): An unpickled sharded Zarr array of bytes refused writes.
 - [zarr-prefix-listing](bug-zarr-prefix-listing.md): A Zarr array's size included other arrays.
 - [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
+- [zarr-rollback-of-unfinished-deletion](bug-zarr-rollback-of-unfinished-deletion.md): A rollback made a live Zarr array garbage of an unfinished deletion.
 - [zarr-snapshot-after-restore](bug-zarr-snapshot-after-restore.md): A pickled Zarr store of a discarded snapshot read the backup's values.
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
 - [zarr-unfinished-deletion](bug-zarr-unfinished-deletion.md): An unfinished Zarr deletion affected later arrays.
