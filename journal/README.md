@@ -303,6 +303,7 @@ Models found these, as testers or by reading.
 - [mpiio-path-resolution](bug-mpiio-path-resolution.md): MPI-IO used another file than the mount showed.
 - [mpiio-preallocate](bug-mpiio-preallocate.md): `MPI_File_preallocate` truncated concurrent writes.
 - [mpiio-write-after-wait](bug-mpiio-write-after-wait.md): A write after a completed wait aborted an MPI job.
+- [named-branch-keeps-old-ancestors](bug-named-branch-keeps-old-ancestors.md): A job kept its ancestors after it named a base on another branch.
 - [narrow-checkpoints](bug-narrow-checkpoints.md): Retained checkpoints stayed narrow, or stayed out of the archive.
 - [narrow-rewrites](bug-narrow-rewrites.md): Rewritten stripes stayed narrow.
 - [netcdf-boolean-enum](bug-netcdf-boolean-enum.md): An import stored the missing elements of an enum as true.
@@ -325,6 +326,7 @@ Models found these, as testers or by reading.
 - [paused-takeover](bug-paused-takeover.md): A job that is paused in `begin_checkpoint` can delay other clients for 8 s (open).
 - [pnetcdf-symbolic-binding](bug-pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
 - [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
+- [possible-base-counts-as-ancestor](bug-possible-base-counts-as-ancestor.md): One of several possible bases counted as an ancestor.
 - [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
 - [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
 - [pytest-timeout](bug-pytest-timeout.md): The timeout of the Python tests asserted a speed.
@@ -396,6 +398,7 @@ Models found these, as testers or by reading.
 - [undetectable-conflicts](bug-undetectable-conflicts.md): Five wrong results that come from missing information (open).
 - [unfenced-aborted-attempt](bug-unfenced-aborted-attempt.md): An aborted attempt wrote into its successor.
 - [unfinished-writers](bug-unfinished-writers.md): A missing rank counted as finished.
+- [unknown-commit-refuses-next-step](bug-unknown-commit-refuses-next-step.md): The step after a commit with an unknown outcome was refused.
 - [unlisted-credentials](bug-unlisted-credentials.md): Working credentials were not listed.
 - [unmonitored-disk](bug-unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
 - [unsafe-membership-changes](bug-unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.

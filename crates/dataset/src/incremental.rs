@@ -261,15 +261,48 @@ impl Lineage {
                 unvisited_ancestors.insert(origin);
             }
         }
+        let (mut has_uncertain_parent, mut has_reached_root) = (false, false);
         while let Some(ancestor) = unvisited_ancestors.pop_last().filter(|ancestor| Some(*ancestor) >= base) {
             if is_possible_base(&ancestor) {
+                // The remaining ancestors are older than `base`, so their paths bypass it.
+                let has_other_path = has_reached_root || !unvisited_ancestors.is_empty();
+                if Some(ancestor) == base && has_uncertain_parent && has_other_path {
+                    unvisited_ancestors.insert(ancestor);
+                    return self.may_have_incremental_variables(container, checkpoints, unvisited_ancestors).await;
+                }
                 return Ok(Some(ancestor) != base);
             }
             let Some(parents) = load_parents(container, checkpoints, ancestor).await? else { return Ok(true) };
-            unvisited_ancestors.extend(parents);
+            has_uncertain_parent |= parents.is_uncertain;
+            has_reached_root |= parents.attempts.is_empty();
+            unvisited_ancestors.extend(parents.attempts);
         }
-        let is_known = |base| self.ancestors.contains(&base) || pending_restart_base == Some(base);
-        Ok(self.committed.is_some() && !base.is_none_or(is_known))
+        Ok(base != pending_restart_base && base.is_some_and(|base| self.may_have_bypassed(base)))
+    }
+
+    /// Returns whether one of `possible_bases` is deleted, or has an incremental variable in its history.
+    async fn may_have_incremental_variables(
+        &self,
+        container: &Container,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        possible_bases: BTreeSet<AttemptId>,
+    ) -> Result<bool> {
+        for base in possible_bases {
+            if !checkpoints.contains_key(&base)
+                || self.load_history(container, checkpoints, base).await?.has_incremental_variables()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the job's last confirmed commit is newer than `checkpoint`, and not known to descend from it.
+    /// A checkpoint that is newer than that commit is from a commit of the job that reported an unknown outcome.
+    fn may_have_bypassed(&self, checkpoint: AttemptId) -> bool {
+        // Entries below `restart_base` may be from a branch that the job has left.
+        let is_ancestor = self.ancestors.contains(&checkpoint) && Some(checkpoint) >= self.restart_base;
+        Some(checkpoint) < self.committed && !is_ancestor
     }
 
     /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of
@@ -345,6 +378,19 @@ pub(crate) async fn discard_arrays(container: &Container, attempt: AttemptId, na
 mod tests {
     use super::IncrementalAccess::{Allowed, AmbiguousBase};
     use super::*;
+
+    #[test]
+    fn commit_with_an_unknown_outcome_is_bypassed_only_by_a_later_commit() {
+        let [first, unconfirmed, third] = [1, 2, 3].map(|step| AttemptId { serial: step as u64, step });
+        let mut lineage = Lineage::default();
+        lineage.record_commit(first, &[], Allowed, None);
+        lineage.record_base(unconfirmed, first, &VariableHistory::default());
+        lineage.record_commit_start();
+        assert!(!lineage.may_have_bypassed(unconfirmed));
+        lineage.record_base(third, first, &VariableHistory::default());
+        lineage.record_commit(third, &[first], Allowed, None);
+        assert!(lineage.may_have_bypassed(unconfirmed));
+    }
 
     #[test]
     fn default_base_is_never_a_later_step_and_is_refused_if_ambiguous() {

@@ -75,6 +75,13 @@ pub(crate) struct OmittedRecord {
     lacks_predecessor: bool,
 }
 
+/// The possible parents of a checkpoint.
+pub(super) struct Parents {
+    pub(super) attempts: Vec<AttemptId>,
+    /// Whether the base was uncertain. Otherwise `attempts` has only the base and overlapping predecessors.
+    pub(super) is_uncertain: bool,
+}
+
 impl VariableHistory {
     /// Loads the history of `base`, which is one of `checkpoints`.
     pub(crate) async fn load(
@@ -266,7 +273,7 @@ pub(super) async fn load_parents(
     container: &Container,
     checkpoints: &BTreeMap<AttemptId, Snapshot>,
     attempt: AttemptId,
-) -> Result<Option<Vec<AttemptId>>> {
+) -> Result<Option<Parents>> {
     let (mut parents, mut source) = (Vec::new(), attempt);
     // The bound ends a cycle of invalid records.
     for _ in 0..checkpoints.len() {
@@ -286,9 +293,9 @@ pub(super) async fn load_parents(
             // An overlapping successor committed first, and recorded the ancestors that both have.
             Some(successor) if successor > attempt => source = successor,
             _ => {
-                return Ok(Some(
-                    parents.into_iter().chain(stored_parents).filter(|parent| *parent < attempt).collect(),
-                ));
+                let attempts = parents.into_iter().chain(stored_parents).filter(|parent| *parent < attempt).collect();
+                let is_uncertain = history.ancestry.parent.is_none() && !history.possible_bases.is_empty();
+                return Ok(Some(Parents { attempts, is_uncertain }));
             }
         }
     }
