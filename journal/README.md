@@ -205,6 +205,7 @@ Models found these, as testers or by reading.
 - [deleted-base-without-restart-base](bug-deleted-base-without-restart-base.md): A job skipped a deleted base after an aborted or ambiguous first attempt.
 - [deleted-container-as-missing-key](bug-deleted-container-as-missing-key.md): Python's mappings reported a deleted container as a missing key.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
+- [deleted-new-incremental-array-loses-puts](bug-deleted-new-incremental-array-loses-puts.md): The deletion of a new incremental array lost puts.
 - [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [deleted-successor-as-parent](bug-deleted-successor-as-parent.md): A deleted successor was recorded as a checkpoint's parent.
 - [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.

@@ -15,5 +15,4 @@ The next beginning raises the fence if there are any.
 
 **Test.** `suspended_deletion_of_an_attempt_keeps_the_arrays_of_the_next_one` suspends the deletion after each reply.
 
-**Open.** `array delete` between two ranks' definitions has the same effect (the expected failure `deleted_new_incremental_array_loses_puts`),
-because the commit compares the identity of only inherited arrays. A fix needs the array's id in the flush records, and was not tried.
+**Related.** `array delete` between two ranks' definitions [had the same effect](bug-deleted-new-incremental-array-loses-puts.md).

@@ -12,7 +12,9 @@ before the job's first attempt, so new runs had the same fault.
 **Rejected.** Recording the lowest step since the upgrade passes the case, but misses the steps that 0.4.0 wrote and deleted.
 Exempting step 0 misses negative steps.
 
-**Cost.** A job that starts such a run again must write the run's incremental variables completely once, even if nothing was deleted,
+**Cost.** A job that starts such a run again must write the run's incremental variables completely in its first step, even if nothing was deleted,
 because 0.4.0 does not record deletions. A restarted job [already had to](bug-upgraded-run-refuses-first-step.md). Deleting all checkpoints first avoids it.
+This applies to every such start, also within one job. A complete write does not make the lowest step known: a repetition of that step
+continues from the same unknown base, so accepting a partial one would commit the same zeros.
 
 **Tests.** The case `upgraded_run_skips_deleted_base`, and `test_new_job_cannot_skip_the_deleted_restart_checkpoint_of_an_earlier_job`.

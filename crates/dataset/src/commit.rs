@@ -20,7 +20,9 @@ use crate::background::RunningCommit;
 use crate::coverage::{verify_coverage, verify_full_coverage, verify_rewrite};
 use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
 use crate::incremental::history::SharedHistory;
-use crate::incremental::{ArraySources, IncrementalAccess, InheritedVariables, remove_omitted_arrays};
+use crate::incremental::{
+    ArraySources, IncrementalAccess, InheritedVariables, remove_omitted_arrays, verify_created_arrays,
+};
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
@@ -221,13 +223,16 @@ impl Ownership {
         let candidate =
             CheckpointReader::new(container, self.attempt, candidate.clone()).with_manifest(head, manifest)?;
         let is_inherited = |variable: &VariableReader| self.inherited_variables.contains_variable(variable);
+        let all_variables = candidate.list_variables().await?;
+        let new_variables = Vec::from_iter(all_variables.iter().filter(|variable| !is_inherited(variable)));
+        Box::pin(verify_created_arrays(&candidate, &new_variables)).await?;
         if let Some(cause) = unfinished_cause {
             let latest = checkpoints.into_iter().next_back();
             let latest = latest.map(|(attempt, snapshot)| CheckpointReader::new(container, attempt, snapshot));
             return verify_full_coverage(&candidate, latest, is_inherited, &cause).await;
         }
         let mut variables = Vec::new();
-        for variable in candidate.list_variables().await? {
+        for variable in all_variables {
             let loss = match &variable.storage {
                 // It has every element of its base, which need not be the latest checkpoint.
                 _ if is_inherited(&variable) => match self.inherited_variables.describe_fill_change(&variable) {

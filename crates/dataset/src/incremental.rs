@@ -5,6 +5,7 @@
 
 mod acquisition;
 mod ancestry;
+mod creation;
 pub(crate) mod history;
 mod inheritance;
 mod name_filter;
@@ -16,6 +17,7 @@ use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::acquisition::acquire_arrays;
+pub(crate) use self::creation::{create_recorded_array, verify_created_arrays};
 pub(crate) use self::inheritance::InheritedVariables;
 use crate::format::Manifest;
 use crate::incremental::history::{SharedHistory, VariableHistory, load_parents};

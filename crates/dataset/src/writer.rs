@@ -18,7 +18,7 @@ use crate::commit::Ownership;
 use crate::fill_value::normalize_fill_attribute;
 use crate::format::{Schema, open_attempt_object};
 use crate::geometry::DecompositionCache;
-use crate::incremental::{IncrementalAccess, acquire_arrays};
+use crate::incremental::{IncrementalAccess, acquire_arrays, create_recorded_array};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
 use crate::write::{AttachOptions, BlobLog, Declarations, Output};
@@ -446,9 +446,11 @@ impl CheckpointWriter {
         let server_count = container.get_pool().get_session().get_placement().get_map().servers.len();
         let array_definition = definition.build_array_definition(name, server_count)?;
         let array_name = format!("{INCREMENTAL_PREFIX}{name}");
-        let array = match may_create {
-            true => container.open_or_create_array(&array_name, array_definition).await?,
-            false => container.open_array(&array_name, &ReadPosition::Latest).await?,
+        let array = match container.open_array(&array_name, &ReadPosition::Latest).await {
+            Err(Error::NotFound(_)) if may_create => {
+                create_recorded_array(&self.shared.output.object, &array_name, array_definition).await?
+            }
+            result => result?,
         };
         let existing = VariableDefinition::from_array_definition(name, array.get_definition())?;
         existing.check_repetition(name, definition, "the checkpoint that this one continues")?;

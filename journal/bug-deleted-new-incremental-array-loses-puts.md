@@ -1,0 +1,17 @@
+# The deletion of a new incremental array lost puts
+
+**Found by** a model, as a tester. `array delete` removed the array of a new incremental variable between two ranks' definitions.
+The checkpoint committed `[0, 7]` instead of `[7, 7]`.
+
+**Cause.** The second rank created the array again, and the commit compared the identity of only inherited arrays.
+
+**Fix.** A rank that finds no array records the id of the created one in the attempt's object. The commit fails with `NotFound`
+if its snapshot has another array of that name.
+
+**Rejected.** Ids in the flush records would change their encoding, and add to every flush of every rank.
+
+**Cost.** One lookup and one put for each rank that finds no array, and two reads in a commit with new incremental variables.
+
+**Limit.** The creation and the record are two requests. The deletion is not detected if every rank that found no array also dies or fails between them.
+
+**Test.** The case `deleted_new_incremental_array_loses_puts`.
