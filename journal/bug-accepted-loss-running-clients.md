@@ -10,15 +10,26 @@ previous step's values for some variables.
 **Fix.** The command marks the pool's history as restored. Each server closes its clients' connections when it learns of the mark, which
 is before its groups adopt shorter logs, so the next handshake reports it. Then:
 - An open attempt cannot commit, as [after a restore](bug-flush-lost-in-restore.md).
-- An open checkpoint or snapshot file system verifies after each lookup that its snapshot still exists. A group that lacks the snapshot's
-  writes serves only after its deletion. A reader's handle has the mark of its opening, so 0.4.0's handles do not decode.
+- An open checkpoint or snapshot file system verifies once that its snapshot still exists. That covers a restore, which groups do not
+  notice. A reader's handle has the mark of its opening, so 0.4.0's handles do not decode.
 - A job's next attempt restores its incremental arrays, because the loss can discard another job's beginning and keep some of its writes.
 
-**Rejected.** Refusing every earlier client. A Python process shares its connection, so it could not connect again.
+A group that adopts restarted logs after the command stores the epochs between its last one and the restart, and refuses reads at them
+with `EpochReclaimed`. The snapshots that remain are below that range. The ranges are an optional suffix of the image's header.
 
-**Cost and limits.** Open attempts also fail if nothing was lost. Readers from before a restore or an accepted loss send one more request per
-lookup. A read at an explicit epoch is not verified, because an epoch does not tell when it was obtained. Nor is a commit whose last request is repeated across the command.
+**Rejected.**
+- Refusing every earlier client. A Python process shares its connection, so it could not connect again.
+- Only the client's verification, after each lookup. A second tester showed that it missed Zarr stores and readers that opened between
+  the command and the deletion, and that every read of an intact checkpoint needed the pool service.
+- Ending the range at the adoption. It would include a checkpoint whose commit waits for the group.
 
-**Tests.** `an_accepted_loss_advances_the_restored_version_once`, and the cases `accepted_loss_reaches_connected_clients`,
-`accepted_loss_open_attempt_commits_holes`, `accepted_loss_open_reader_mixes_steps` and `accepted_loss_attached_reader_mixes_steps`.
-The expected failure `accepted_loss_changes_explicit_epoch` showed the first limit in one of five runs.
+**Cost and limits.** Open attempts also fail if nothing was lost, and a group that waited for another reason also stores a range. The
+latest epoch of an idle group can be in another's range until the next snapshot, as it can be below a horizon. Reads of the latest state restart then.
+
+**Open.** After a restore, a read at an explicit epoch from after the backup returns the backup's values: a group cannot tell a restore
+from a restart. The same holds for old disks that lack only unreported writes (`old_disks_lack_unreported_write`). A commit whose last
+request is repeated across the command is not verified.
+
+**Tests.** `an_accepted_loss_advances_the_restored_version_once`, `an_accepted_loss_makes_only_the_lost_epochs_unreadable`, and the cases
+`accepted_loss_reaches_connected_clients`, `accepted_loss_open_attempt_commits_holes`, `accepted_loss_open_reader_mixes_steps`,
+`accepted_loss_attached_reader_mixes_steps` and `accepted_loss_changes_explicit_epoch`.

@@ -11,7 +11,8 @@ configurations, and no longer prefers a recorded one that has a single log.
 
 **Cost and limits.** Three old copies of voters also need the command if the later failovers involved only a minority of the servers. If
 the missed voter and two restored ones run for 5 s before the other voters start, they still form the quorum, because two old disks are
-a tolerated fault. The restore must then be repeated.
+a tolerated fault. The restore must then be repeated. The command keeps the missed voter's catalog, so containers and snapshots that
+were deleted after the backup stay deleted. With two missed voters, a tester also saw stripes that lacked over two fragments.
 
 **Tests.** The case `missed_voter_leaves_groups_unserved`, and `the_single_log_of_a_server_that_a_restore_missed_is_not_chosen`.
 The expected failure `missed_voter_starts_before_restored_majority` shows the limit.

@@ -1,8 +1,9 @@
 """A client whose connections outlast `pool recover --accept-loss` must not rely on the writes that may be lost.
 
 No server restarts, so only the command can tell the client. Its open attempt and its readers of deleted snapshots must fail.
-A reader of a remaining checkpoint and the job's next attempt must succeed. CASE_CONTROL=1 omits the command, and nothing fails.
-Promises: B2, B5, FM11, CK1. Kind: an operator's procedure.
+A reader of a remaining checkpoint and the job's next attempt must succeed. So must a reader that has already verified its
+checkpoint after the command, because it does not ask the pool service again. CASE_CONTROL=1 omits the command, and nothing fails.
+Promises: B2, B5, FM11, FM16, CK1. Kind: an operator's procedure.
 """
 
 import fsspec
@@ -22,7 +23,7 @@ def check_behaviour(pool: LocalPool) -> str:
     run, other_run = pool.open_run(), pool.open_run("other")
     for step in (1, 2):
         begin_step(run, step).commit()
-    remaining, deleted = (pool.open_run().open_checkpoint(step=step)["field"] for step in (2, 1))
+    remaining, deleted, verified = (pool.open_run().open_checkpoint(step=step)["field"] for step in (2, 1, 1))
     fsspec.filesystem("epochstore", container="run").pipe("file", b"contents")
     run.create_snapshot("files")
     file = fsspec.filesystem("epochstore", container="run", snapshot="files").open("file", cache_type="none")
@@ -32,16 +33,18 @@ def check_behaviour(pool: LocalPool) -> str:
         # It stands for the write of a job whose beginning is lost.
         run.open_array("incremental/field").write(0, b"\x09")
         pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss")
-    assert_equal(deleted[:].tolist(), [1, 1, 1, 1], "step 1 before its deletion")
+    refusal = capture_refusal(attempt.commit, epochstore.ConditionFailedError)
+    assert_equal(refusal is None, IS_CONTROL, "the success of the open attempt's commit")
+    assert_equal(verified[:].tolist(), [1, 1, 1, 1], "step 1 before its deletion")
     for snapshot in run.list_snapshots():
         if snapshot.name.startswith(("files", "checkpoint-step1-")):
             pool.run_command("snapshot", "delete", "run", snapshot.name, "--yes")
     for label, call, error_type in [
-        ("the open attempt's commit", attempt.commit, epochstore.ConditionFailedError),
         ("a read of the deleted checkpoint", lambda: deleted[:], epochstore.DataUnreadableError),
         ("a read of the deleted snapshot's file", file.read, epochstore.DataUnreadableError),
     ]:
         assert_equal(capture_refusal(call, error_type) is None, IS_CONTROL, f"the success of {label}")
+    assert_equal(verified[:].tolist(), [1, 1, 1, 1], "step 1 through the reader that has verified it")
     assert_equal(remaining[:].tolist(), [1, 2, 2, 2], "step 2")
     begin_step(run, 3).commit()
     assert_equal(run.open_checkpoint()["field"][:].tolist(), [1, 2, 3, 3], "step 3")

@@ -8,6 +8,7 @@ use epochstore_protocol::{
     Redundancy, Snapshot, StripeScope,
 };
 use epochstore_session::{HandleValidator, Predecessor, Session, Write, WriteOperation};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Pool, Result};
@@ -25,7 +26,8 @@ pub struct Container {
 #[derive(Debug)]
 struct RequiredSnapshot {
     epoch: Epoch,
-    restored_version: Option<CatalogVersion>,
+    /// The last one under which the snapshot was found.
+    restored_version: Mutex<Option<CatalogVersion>>,
 }
 
 /// What another process needs to use a container through [`Pool::attach_container`]. It contains no secret.
@@ -105,19 +107,23 @@ impl Container {
     /// later restore or accepted loss, its reads fail with [`Error::DataUnreadable`] unless that snapshot still exists.
     /// Exported handles do not have this property.
     pub fn with_required_snapshot(&self, epoch: Epoch, restored_version: Option<CatalogVersion>) -> Self {
+        let restored_version = Mutex::new(restored_version);
         Self { required_snapshot: Some(Arc::new(RequiredSnapshot { epoch, restored_version })), ..self.clone() }
     }
 
-    /// Call it after the replies of every lookup. A group that lacks writes of a snapshot serves only after the
-    /// snapshot's deletion, so a success holds only for earlier replies.
+    /// Call it after the replies of every lookup. One success per restore or accepted loss suffices, because a group
+    /// that lacks writes of a snapshot which still exists then refuses its epoch.
     pub(crate) async fn verify_required_snapshot(&self) -> Result<()> {
-        let Some(&RequiredSnapshot { epoch, restored_version }) = self.required_snapshot.as_deref() else {
+        let Some(&RequiredSnapshot { epoch, ref restored_version }) = self.required_snapshot.as_deref() else {
             return Ok(());
         };
+        let current_version = self.get_session().get_restored_version();
+        if current_version <= *restored_version.lock() {
+            return Ok(());
+        }
         let is_required = |snapshot: &Snapshot| snapshot.epoch == epoch && snapshot.get_kind().has_closed_epoch();
-        if self.get_session().get_restored_version() <= restored_version
-            || Box::pin(self.list_snapshots()).await?.iter().any(is_required)
-        {
+        if Box::pin(self.list_snapshots()).await?.iter().any(is_required) {
+            *restored_version.lock() = current_version;
             return Ok(());
         }
         Err(Error::DataUnreadable(format!(

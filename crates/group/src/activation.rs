@@ -54,6 +54,11 @@ pub(crate) struct Activation {
     pub witness: Option<ServerInstance>,
     /// That of the last [`Sources`].
     required_epoch: Epoch,
+    /// That of the last [`Sources`].
+    is_loss_accepted: bool,
+    /// The clock when the reported position first arrived. Replicas had restarted by then, so every lost write is earlier.
+    /// A candidate that is created while the group waits for the operator is later.
+    restart_epoch: Option<Epoch>,
     /// The position and last epoch of a collected state that was below `required_epoch`.
     refused_end: Option<(LogPosition, Epoch)>,
     step: Step,
@@ -97,6 +102,8 @@ impl Activation {
             predecessor,
             witness: None,
             required_epoch: Epoch::ZERO,
+            is_loss_accepted: false,
+            restart_epoch: None,
             refused_end: None,
             step: Step::Record,
             retry,
@@ -297,16 +304,19 @@ impl Activation {
     ) {
         if let Step::Seal(adoption) = &mut self.step {
             adoption.reported_position = Some(position);
+            self.restart_epoch.get_or_insert(context.get_clock());
             self.try_adoption(replicas, context);
         }
     }
 
     fn try_adoption(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
         let (Step::Seal(adoption), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
-        let Some(Sources { replicas: sources, required_epoch }) = adoption.choose_sources(predecessor, context) else {
+        let Some(Sources { replicas: sources, required_epoch, is_loss_accepted }) =
+            adoption.choose_sources(predecessor, context)
+        else {
             return;
         };
-        self.required_epoch = required_epoch;
+        (self.required_epoch, self.is_loss_accepted) = (required_epoch, is_loss_accepted);
         if !predecessor.replicas.contains(&sources[0]) {
             context.count_rare_event("log of a restarted replica adopted");
         }
@@ -343,7 +353,12 @@ impl Activation {
                 self.refused_end = Some((state.position, state.last_epoch));
                 self.begin_seal(replicas, context);
             }
-            Some(state) => self.begin_install(state, replicas, context),
+            Some(mut state) => {
+                if let Some(restart_epoch) = self.restart_epoch.filter(|_| self.is_loss_accepted) {
+                    state.record_lost_epochs(restart_epoch);
+                }
+                self.begin_install(state, replicas, context);
+            }
             None => {}
         }
         Ok(())

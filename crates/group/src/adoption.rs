@@ -52,6 +52,8 @@ pub(crate) struct Sources {
     pub replicas: VecDeque<ServerInstance>,
     /// The resulting state is old, and must be refused, if its last epoch is below this.
     pub required_epoch: Epoch,
+    /// Whether the logs may lack committed records, with the operator's consent.
+    pub is_loss_accepted: bool,
 }
 
 /// What a new leader has learned about the replicas of the predecessor.
@@ -98,7 +100,11 @@ impl Adoption {
         let logs: Vec<_> = answers.filter_map(|&(instance, end)| Some((instance, end?))).collect();
         let iter_states = || logs.iter().filter(|(_, end)| !end.is_witness);
         if let Some((survivor, _)) = iter_states().find(|(instance, _)| predecessor.replicas.contains(instance)) {
-            return Some(Sources { replicas: [*survivor].into(), required_epoch: Epoch::ZERO });
+            return Some(Sources {
+                replicas: [*survivor].into(),
+                required_epoch: Epoch::ZERO,
+                is_loss_accepted: false,
+            });
         }
         let is_awaited = |replica: &ServerInstance| {
             !self.has_answer(replica.server) && context.get_reachable_instance(replica.server).is_some()
@@ -122,7 +128,7 @@ impl Adoption {
         // With every log present there is nothing to wait for, so an ordinary restart does not fetch the snapshots.
         // After an accepted loss, all logs may lack the writes of a snapshot.
         if !is_loss_accepted && logs.len() == predecessor.replicas.len() {
-            return Some(Sources { replicas, required_epoch: Epoch::ZERO });
+            return Some(Sources { replicas, required_epoch: Epoch::ZERO, is_loss_accepted });
         }
         let last_epoch = longer_witness.map_or(Some(end.last_epoch), |(_, witness_end)| {
             self.refused_end.filter(|(position, _)| *position == witness_end.position).map(|(_, epoch)| epoch)
@@ -132,7 +138,11 @@ impl Adoption {
             context.pool.request_newest_snapshot();
         }
         let required_epoch = self.newest_snapshot.as_ref()?.epoch;
-        last_epoch.is_none_or(|epoch| required_epoch <= epoch).then_some(Sources { replicas, required_epoch })
+        last_epoch.is_none_or(|epoch| required_epoch <= epoch).then_some(Sources {
+            replicas,
+            required_epoch,
+            is_loss_accepted,
+        })
     }
 
     /// Asks again while adoption depends on the answer, because the operator can accept the loss.

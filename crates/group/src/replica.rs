@@ -27,7 +27,7 @@ use crate::message::{BackupProgress, PeerMessage};
 use crate::state::{FreedStripes, GroupState};
 
 /// Version of the image format, which is its first byte. Version 1 lacks the length of the header. Version 3 ends the
-/// header with the fence of copies.
+/// header with the fence of copies, the expired results and any lost epochs.
 const IMAGE_FORMAT_VERSION: u8 = 3;
 /// With this many uncommitted records, a leader adds further entries to the next one.
 pub(crate) const PIPELINE_DEPTH_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
@@ -269,9 +269,9 @@ type ImageHeader = (GroupConfiguration, GroupState, Vec<Bytes>);
 
 fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: Rope) -> Rope {
     let mut image = Rope::from(Bytes::from_static(&[IMAGE_FORMAT_VERSION]));
-    image.push_delimited(
-        encode(&(configuration, state, records, state.outcomes.copy_fence, &state.outcomes.expired_results)).into(),
-    );
+    let header = (configuration, state, records, state.outcomes.copy_fence, &state.outcomes.expired_results);
+    let header = if state.lost_epochs.is_empty() { encode(&header) } else { encode(&(header, &state.lost_epochs)) };
+    image.push_delimited(header.into());
     index.iter_parts().for_each(|part| image.push_part(part.clone()));
     image
 }
@@ -285,8 +285,11 @@ fn split_image(mut image: Rope) -> Result<(ImageHeader, Rope)> {
         }
         Some(2) => (decode(&image.take_delimited().unwrap_or_default())?, image),
         Some(IMAGE_FORMAT_VERSION) => {
-            let (mut header, copy_fence, expired_results): (ImageHeader, _, _) =
-                decode(&image.take_delimited().unwrap_or_default())?;
+            let bytes = image.take_delimited().unwrap_or_default();
+            let ((mut header, copy_fence, expired_results), suffix): ((ImageHeader, _, _), _) = decode_prefix(&bytes)?;
+            if !suffix.is_empty() {
+                header.1.lost_epochs = decode(suffix)?;
+            }
             header.1.outcomes.copy_fence = copy_fence;
             header.1.outcomes.expired_results = expired_results;
             return Ok((header, image));

@@ -81,8 +81,9 @@ impl Leader {
     /// Answers a read that no intent can affect.
     pub(super) fn answer_read(&self, read: &Read, context: &mut Context) {
         let Read { token, epoch, container, ref query } = *read;
-        let index = &self.replica.state.index;
-        let result = self.check_container(container, context).and_then(|()| index.run_query(container, query, epoch));
+        let state = &self.replica.state;
+        let result = self.check_container(container, context).and_then(|()| state.check_epoch_not_lost(epoch));
+        let result = result.and_then(|()| state.index.run_query(container, query, epoch));
         context.send_reply(token, result.map(|result| GroupReply::Read { epoch, result }));
     }
 }

@@ -9,6 +9,7 @@ mod maintenance;
 mod outcomes;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use epochstore_index::GroupIndex;
 use epochstore_protocol::{CommitId, ContainerId, Epoch, Error, GroupId, Result, ServerInstance, StripeLocation};
@@ -36,6 +37,9 @@ pub(crate) struct GroupState {
     pub pending_write_fences: BTreeMap<CommitId, (ContainerId, u64)>,
     /// The commits that this group coordinated, until every participant has applied them.
     pub decisions: BTreeMap<CommitId, Decision>,
+    /// The epochs whose writes an accepted loss may have discarded. They end the image's header, if there are any.
+    #[serde(skip)]
+    pub lost_epochs: Vec<Range<Epoch>>,
     #[serde(skip)]
     pub index: GroupIndex,
 }
@@ -129,6 +133,18 @@ impl GroupState {
             Entry::Link(_) | Entry::OmitState | Entry::Backfill(_) => {}
         }
         Outcome::Done
+    }
+
+    /// Makes the epochs between the last one and `restart_epoch` unreadable, and closes `restart_epoch`.
+    pub fn record_lost_epochs(&mut self, restart_epoch: Epoch) {
+        self.lost_epochs.push(Epoch(self.last_epoch.0.saturating_add(1))..restart_epoch);
+        self.close_epoch(restart_epoch);
+    }
+
+    /// Refuses a lost epoch. A read of the latest state, which can get one from an idle group, restarts at `horizon`.
+    pub fn check_epoch_not_lost(&self, epoch: Epoch) -> Result<()> {
+        let range = self.lost_epochs.iter().find(|range| range.contains(&epoch));
+        range.map_or(Ok(()), |range| Err(Error::EpochReclaimed { epoch, horizon: range.end }))
     }
 
     fn close_epoch(&mut self, epoch: Epoch) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochstore_group::Event;
-use epochstore_protocol::{Error, GroupRequest, Mutation, PoolRequest, ServerId};
+use epochstore_protocol::{Epoch, Error, GroupRequest, Mutation, PoolRequest, ReadEpoch, ServerId};
 use epochstore_simulator::{CONTAINER, Cluster, Disk};
 
 use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, Version, build_read, get_epoch};
@@ -317,8 +317,40 @@ fn an_accepted_loss_does_not_serve_a_snapshot_whose_writes_are_lost() {
     cluster.start_servers(&cluster.list_servers());
     let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
     assert!(error.contains(r#"snapshot "step-2" of container "test""#), "{error}");
+    cluster.run_for(Duration::from_secs(120));
     cluster.call_pool(&PoolRequest::DeleteSnapshot { token: 2, container, name, is_expiring_only: false }).unwrap();
     assert_eq!(cluster.read(FIRST, LATEST).unwrap().unwrap().1, 1);
+    assert!(matches!(cluster.read(FIRST, ReadEpoch::Issued(epoch)), Err(Error::EpochReclaimed { .. })));
+    let epoch_during_refusal = Epoch::from_unix_time(epoch.to_unix_time() + Duration::from_secs(60));
+    assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(epoch_during_refusal)).unwrap().unwrap().1, 1);
+}
+
+#[test]
+fn an_accepted_loss_makes_only_the_lost_epochs_unreadable() {
+    for has_old_disks in [false, true] {
+        let mut cluster = Cluster::start(1);
+        let kept = cluster.write(&[FIRST], 0);
+        let (old_disks, last) = lose_power_after_two_writes(&mut cluster);
+        cluster.update_pool(|pool, _| pool.forget_log_positions());
+        for server in cluster.get_replicas(FIRST).into_iter().filter(|_| has_old_disks) {
+            cluster.get_server(server).disk = old_disks[server.0 as usize].clone();
+        }
+        // The second start decodes the lost epochs from the image.
+        for _ in 0..2 {
+            cluster.start_servers(&cluster.list_servers());
+            match cluster.read(FIRST, ReadEpoch::Issued(last.0)) {
+                Err(Error::EpochReclaimed { horizon, .. }) if has_old_disks => {
+                    assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(horizon)).unwrap().unwrap().1, 1);
+                }
+                result => assert_eq!(result, Ok(Some(last))),
+            }
+            for version in [kept, cluster.write(&[FIRST], 3)] {
+                assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(version.0)), Ok(Some(version)));
+            }
+            cluster.run_for(Duration::from_secs(3));
+            cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+        }
+    }
 }
 
 #[test]
