@@ -417,8 +417,9 @@ Models found these, as testers or by reading.
 - [xarray-failed-append](bug-xarray-failed-append.md): A failed xarray append left records of fill values.
 - [xarray-leases](bug-xarray-leases.md): Retention deleted the checkpoints of open datasets.
 - [xarray-masked-as-nan](bug-xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
-- [xarray-paused-dask-worker](bug-xarray-paused-dask-worker.md): A paused Dask worker blocked other writers of its arrays.
+- [xarray-paused-dask-worker](bug-xarray-paused-dask-worker.md): A paused Dask worker delays other appends and resizes.
 - [xarray-revert-misaligned-variables](bug-xarray-revert-misaligned-variables.md): A reverted xarray append misaligned a new variable.
+- [xarray-starved-dask-append](bug-xarray-starved-dask-append.md): Other writers starved a Dask append.
 - [xarray-vectorized-point](bug-xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
 - [zarr-abandoned-writes](bug-zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
 - [zarr-deletion-removed-restored-chunks](bug-zarr-deletion-removed-restored-chunks.md): An unfinished Zarr deletion removed the chunks of a restored array.

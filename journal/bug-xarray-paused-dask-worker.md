@@ -1,12 +1,14 @@
-# A paused Dask worker blocked other writers of its arrays
+# A paused Dask worker delays other appends and resizes
 
 **Found** by a model, as a tester of [a fix](bug-xarray-failed-append.md). An attribute change took 20 s while a worker was stopped for 20 s.
 
-**Cause.** A timer in the caller renewed the append's markers, whatever the tasks' progress. A task that changed the array's shape deadlocked,
-which a test's timeout of 0 s hid.
+**Cause.** A timer in the caller renews the append's markers, whatever the tasks' progress.
 
-**Fix.** A task renews the markers after its write, at most once per second and process. Attribute changes ignore these markers, because the final commit reloads the documents.
+**Fix** for attribute changes. They ignore the markers until [the final commit](bug-xarray-starved-dask-append.md), which reloads the documents.
 
-**Cost.** A concurrent resize or append fences a Dask append that is only slow, which then raises and adds no records. Two such appends that repeat at once can fence each other again.
+**Open** for appends and resizes. A task that changes the shape of its own append's array deadlocks.
 
-**Tests.** `test_failed_dask_append_keeps_later_records`, now with the real timeout, `test_attribute_change_does_not_fence_a_dask_append`, `test_dask_append_renews_its_markers`.
+**Tried.** Only a task's finished write renewed the markers. A slow task is indistinguishable from a paused one, so
+[two appends fenced each other](bug-xarray-starved-dask-append.md) without any fault. That change was reverted.
+
+**Tests.** `test_attribute_change_does_not_fence_a_dask_append`. Expected failure: `test_paused_dask_task_does_not_delay_a_resize`.

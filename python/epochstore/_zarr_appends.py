@@ -9,77 +9,40 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import functools
-import time
+import threading
 from collections.abc import Awaitable, Callable, Sequence
-from types import SimpleNamespace
-from typing import NamedTuple
 
 from epochstore._zarr_metadata import Resize, _prepare_resize, _reload_metadata, _update_node, check_generation
 from epochstore._zarr_shapes import ShapeMarker
-from epochstore._zarr_transactions import Transaction, format_generation_key, format_shape_marker_key, retry_conflicts
-from epochstore._zarr_updates import ConditionalStore, Conditions, Updates, get_conditional_store
-from epochstore.errors import Error
+from epochstore._zarr_transactions import Transaction, format_generation_key, format_shape_marker_key
+from epochstore._zarr_updates import Updates, get_conditional_store
+from epochstore.errors import ConditionFailedError, Error
 
 _RENEWAL_INTERVAL_SECONDS = 1.0
-
-
-class AppendMarkers(NamedTuple):
-    """The stored markers of one append. Its tasks have copies, so that only their progress renews the markers."""
-
-    markers: dict[str, ShapeMarker]
-    """By the array's path."""
-    generations: dict[str, int]
-    """By the array's path, the epoch of its generation key."""
-    initial_epoch: int
-
-    def renew_markers(self, store: ConditionalStore) -> None:
-        """Restart the timeout of waiting writers, unless this process has just done so."""
-        state = _get_renewal_state(self.initial_epoch)
-        if (now := time.monotonic()) >= state.deadline:
-            state.deadline = now + _RENEWAL_INTERVAL_SECONDS
-            # A missed renewal only lets another writer fence the append, which `commit_shapes` reports.
-            with contextlib.suppress(Error, OSError):
-                self.replace_markers(store, ShapeMarker.build_update)
-
-    def replace_markers(
-        self, store: ConditionalStore, build_updates: Callable[[ShapeMarker, str], Updates]
-    ) -> int | None:
-        """Return the commit's epoch, or `None` if the append has been committed or fenced."""
-        conditions: Conditions = {format_generation_key(path): epoch for path, epoch in self.generations.items()}
-        keys = [*map(format_shape_marker_key, self.markers)]
-        # The markers of one append share their epoch.
-        blob = store._read_blob(keys[0], 0, None)
-        path, marker = next(iter(self.markers.items()))
-        if blob is None or memoryview(blob.data) != marker.build_update(path)[keys[0]]:
-            return None
-        conditions |= dict.fromkeys(keys, blob.epoch)
-        if [*store._read_epochs([*conditions])] != [*conditions.values()]:
-            return None
-        updates: Updates = {}
-        for path, marker in self.markers.items():
-            updates |= build_updates(marker, path)
-        return store._commit_blobs(conditions, updates)
-
-
-@functools.lru_cache
-def _get_renewal_state(initial_epoch: int) -> SimpleNamespace:
-    """Return the state that this process's copies of one `AppendMarkers` share."""
-    return SimpleNamespace(deadline=0.0)
 
 
 class DistributedAppend:
     """Call `store_markers`, write with `append_generation` set, and call `commit_shapes` or `abort_writes`."""
 
     def __init__(self, resizes: Sequence[Resize]) -> None:
+        # By the array's path, the epoch of its generation key.
+        self.generations: dict[str, int] = {}
         self._resizes = resizes
         self._store = get_conditional_store(resizes[0].array.store_path)
-        markers = {
-            array.path: ShapeMarker(shape, is_appending=True, is_distributed=True) for array, shape, _ in resizes
-        }
-        self.state = AppendMarkers(markers, generations={}, initial_epoch=0)
+        self._markers: Updates = {}
+        self._commit_markers: Updates = {}
+        self._fences: Updates = {}
+        for array, shape, _ in resizes:
+            marker = ShapeMarker(shape, is_appending=True)
+            self._markers |= marker._replace(is_distributed=True).build_update(array.path)
+            self._commit_markers |= marker.build_update(array.path)
+            self._fences |= marker.build_fence(array.path)
+        self._marker_epoch = 0
+        self._marker_lock = threading.Lock()
+        self._stop_event = threading.Event()
 
     async def store_markers(self) -> None:
-        """Store the shape markers, and complete `state`."""
+        """Store the shape markers, and renew them until `stop_renewal`."""
         paths = [resize.array.path for resize in self._resizes]
         keys = [*map(format_generation_key, paths)]
 
@@ -89,37 +52,60 @@ class DistributedAppend:
             epochs = await asyncio.to_thread(self._store._read_epochs, keys)
             transaction.conditions.update(zip(keys, epochs, strict=True))
             transaction.updates |= {key: memoryview(b"") for key in keys if transaction.conditions[key] is None}
-            for path, marker in self.state.markers.items():
-                transaction.updates |= marker.build_update(path)
+            transaction.updates |= self._markers
             return epochs
 
-        epochs, commit_epoch = await _update_node(self._resizes[0].array, apply_change)
-        generations = {path: epoch or commit_epoch for path, epoch in zip(paths, epochs, strict=True)}
-        self.state = AppendMarkers(self.state.markers, generations, commit_epoch)
+        epochs, self._marker_epoch = await _update_node(self._resizes[0].array, apply_change)
+        self.generations = {path: epoch or self._marker_epoch for path, epoch in zip(paths, epochs, strict=True)}
+        threading.Thread(target=self._renew_markers, daemon=True).start()
+
+    def stop_renewal(self) -> None:
+        """Let other writers fence the markers that remain."""
+        self._stop_event.set()
 
     async def commit_shapes(self, check_members: Callable[[], Awaitable[None]]) -> None:
         """Make the values visible unless `check_members` raises. Raise `StaleHandleError` after a fence."""
+        # Attribute changes must wait from now on, because the commit requires the versions of all documents.
+        self._markers = self._commit_markers
+        # `check_generation` reports a fence.
+        with contextlib.suppress(ConditionFailedError):
+            await asyncio.to_thread(self._replace_markers, self._markers)
 
         async def apply_change(transaction: Transaction) -> None:
             keys = [format_generation_key(resize.array.path) for resize in self._resizes]
             epochs = await asyncio.to_thread(self._store._read_epochs, keys)
             transaction.conditions.update(zip(keys, epochs, strict=True))
             for (array, shape, _), epoch in zip(self._resizes, epochs, strict=True):
-                check_generation(array, epoch, self.state.generations[array.path])
-                await asyncio.to_thread(self.state.renew_markers, self._store)
+                check_generation(array, epoch, self.generations[array.path])
                 stored = await _reload_metadata(transaction, array, checks_shape=True)
                 await stored._save_metadata(stored.metadata.update_shape(shape))
-            transaction.updates |= dict.fromkeys(map(format_shape_marker_key, self.state.markers))
+            transaction.updates |= dict.fromkeys(self._markers)
             await check_members()
 
         await _update_node(self._resizes[0].array, apply_change)
 
     async def abort_writes(self) -> None:
-        """Refuse further writes and clear the values, unless the append has been committed or fenced."""
-        store_fences = functools.partial(self.state.replace_markers, self._store, ShapeMarker.build_fence)
-        if (epoch := await retry_conflicts(lambda: asyncio.to_thread(store_fences))) is not None:
-            for resize in self._resizes:
-                await _update_node(resize.array, functools.partial(_clear_fenced_values, resize, epoch))
+        """Refuse further writes and clear the values. Raise `ConditionFailedError` if a marker has changed."""
+        await asyncio.to_thread(self._replace_markers, self._fences)
+        for resize in self._resizes:
+            await _update_node(resize.array, functools.partial(_clear_fenced_values, resize, self._marker_epoch))
+
+    def _renew_markers(self) -> None:
+        while not self._stop_event.wait(_RENEWAL_INTERVAL_SECONDS):
+            try:
+                self._replace_markers(self._markers)
+            except ConditionFailedError:
+                return
+            except (Error, OSError):
+                # A missed renewal only lets another writer fence the append, which `commit_shapes` reports.
+                continue
+
+    def _replace_markers(self, updates: Updates) -> None:
+        with self._marker_lock:
+            # A renewal must not follow the fences.
+            if updates is self._fences or not self._stop_event.is_set():
+                conditions = dict.fromkeys(self._markers, self._marker_epoch)
+                self._marker_epoch = self._store._commit_blobs({**conditions}, updates)
 
 
 async def _clear_fenced_values(resize: Resize, fence_epoch: int, transaction: Transaction) -> None:

@@ -26,26 +26,24 @@ from zarr.core.group import get_node
 from zarr.core.sync import sync
 
 from epochstore._process import run_cleanup
-from epochstore._zarr_appends import AppendMarkers, DistributedAppend
+from epochstore._zarr_appends import DistributedAppend
 from epochstore._zarr_calls import set_context
 from epochstore._zarr_deletion import _DOCUMENT_NAMES
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_metadata import AppendedRegion, Resize, append_generation, deferred_resizes, resize_arrays
 from epochstore._zarr_shapes import copy_with_shape
 from epochstore._zarr_transactions import StaleHandleError, retry_conflicts
-from epochstore._zarr_updates import get_conditional_store, is_conditional
+from epochstore._zarr_updates import is_conditional
 
 
 class _AppendTarget(zarr.Array):  # type: ignore[type-arg]
     """Repeats an assignment after a conflict, because the next append's region may begin in the same chunk."""
 
-    markers: AppendMarkers | None = None
+    generation: int | None = None
 
     def __setitem__(self, selection: Any, value: Any) -> None:
-        with set_context(append_generation, self.markers.generations.get(self.path) if self.markers else None):
+        with set_context(append_generation, self.generation):
             sync(retry_conflicts(functools.partial(self._async_array.setitem, selection, value)))
-        if self.markers:
-            self.markers.renew_markers(get_conditional_store(self.store_path))
 
 
 class _DeferredAppend(NamedTuple):
@@ -128,17 +126,19 @@ def _open_append(deferred: _DeferredAppend) -> Iterator[None]:
     try:
         sync(append.store_markers())
         for _, target, _ in deferred.writes:
-            target.markers = append.state
+            target.generation = append.generations.get(target.path)
         for array, region, values in deferred.regions:
             target = _AppendTarget(array)
-            target.markers = append.state
+            target.generation = append.generations[array.path]
             target[region] = values
         yield
         sync(append.commit_shapes(functools.partial(_check_added_arrays, deferred, known_names)))
     except BaseException:
-        if append.state.generations:
+        append.stop_renewal()
+        if append.generations:
             run_cleanup(abort_writes)
         raise
+    append.stop_renewal()
     _update_consolidation(deferred.store)
 
 

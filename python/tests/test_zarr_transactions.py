@@ -20,8 +20,9 @@ import zarr
 from zarr.core.buffer import cpu
 
 import epochstore
-from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates
+from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates, _zarr_xarray
 from epochstore.zarr_store import ZarrStore
+from local_pool import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 DEFAULT_APPEND_TIMEOUT_SECONDS = _zarr_shapes._APPEND_TIMEOUT_SECONDS
@@ -354,10 +355,7 @@ def test_task_of_reverted_append_cannot_overwrite_later_records(store: ZarrStore
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-@pytest.mark.timeout(120)
-def test_failed_dask_append_keeps_later_records(
-    store: ZarrStore, monkeypatch: pytest.MonkeyPatch, is_replaced: bool
-) -> None:
+def test_failed_dask_append_keeps_later_records(store: ZarrStore, is_replaced: bool) -> None:
     def append_and_fail(block: Any) -> None:
         array = zarr.open_array(store, path="a")
         if is_replaced:
@@ -365,7 +363,6 @@ def test_failed_dask_append_keeps_later_records(
         array.append([3])
         raise_outage()
 
-    monkeypatch.setattr(_zarr_shapes, "_APPEND_TIMEOUT_SECONDS", DEFAULT_APPEND_TIMEOUT_SECONDS)
     build_records([1]).to_zarr(store)
     with pytest.raises(epochstore.UnavailableError, match="injected"):
         build_lazy_records([2], append_and_fail).to_zarr(store, append_dim="time")
@@ -410,22 +407,50 @@ def test_fenced_dask_append_stores_nothing(store: ZarrStore, monkeypatch: pytest
     assert zarr.open_array(store, path="time")[:].tolist() == read_after_growth(store) == [1]
 
 
-def test_dask_append_renews_its_markers(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
-    def run_task(sources: Any, targets: Any, **options: Any) -> None:
+def test_dask_append_renews_its_markers(store: ZarrStore) -> None:
+    def wait_for_renewal(block: Any) -> Any:
         initial_epochs = store._read_epochs(keys)
-        copied_targets.append(pickle.loads(pickle.dumps(targets[0])))
-        copied_targets[0][1:2] = 2
-        assert {*store._read_epochs(keys)}.isdisjoint([None, *initial_epochs])
+        wait_until(lambda: {*store._read_epochs(keys)}.isdisjoint([None, *initial_epochs]))
+        return block
 
-    copied_targets: list[Any] = []
     keys = [*map(_zarr_transactions.format_shape_marker_key, ["a", "time"])]
     build_records([1]).to_zarr(store)
-    monkeypatch.setattr("epochstore._zarr_appends._RENEWAL_INTERVAL_SECONDS", 0)
-    monkeypatch.setattr("dask.array.store", run_task)
-    build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
-    # A scheduler may repeat a task after the commit.
-    copied_targets[0][1:2] = 2
+    build_lazy_records([2], wait_for_renewal).to_zarr(store, append_dim="time")
     assert store._read_epochs(keys) == [None, None]
+    assert xarray.open_zarr(store).equals(build_records([1, 2]))
+
+
+# Not strict: a renewal that the host delays for the whole timeout lets the resize proceed.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bug-xarray-paused-dask-worker.md")
+def test_paused_dask_task_does_not_delay_a_resize(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
+    def wait_for_resize(block: Any) -> None:
+        thread.start()
+        thread.join(DEFAULT_APPEND_TIMEOUT_SECONDS + 2)
+        assert not thread.is_alive()
+        raise_outage()
+
+    monkeypatch.setattr(_zarr_shapes, "_APPEND_TIMEOUT_SECONDS", DEFAULT_APPEND_TIMEOUT_SECONDS)
+    build_records([1]).to_zarr(store)
+    thread = threading.Thread(target=zarr.open_array(store, path="a").resize, args=[(3,)])
+    try:
+        with pytest.raises(epochstore.UnavailableError, match="injected"):
+            build_lazy_records([2], wait_for_resize).to_zarr(store, append_dim="time")
+    finally:
+        thread.join()
+
+
+def test_attribute_change_waits_for_the_commit_of_a_dask_append(
+    store: ZarrStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def check_waiting(*_: object) -> None:
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(_zarr_shapes.read_outer_shape(transaction, "a", changes_shape=False), 0.5)
+
+    transaction = _zarr_transactions.Transaction(store)
+    build_records([1]).to_zarr(store)
+    monkeypatch.setattr(_zarr_shapes, "_APPEND_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr("epochstore._zarr_xarray._check_added_arrays", check_waiting)
+    build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
     assert xarray.open_zarr(store).equals(build_records([1, 2]))
 
 
@@ -529,6 +554,23 @@ def test_computed_dask_append_stays_aligned_with_a_later_variable(
     with refusal if expected_length == 1 else contextlib.nullcontext():
         build_lazy_records([2], add_variable).to_zarr(store, append_dim="time")
     assert xarray.open_zarr(store).drop_vars("b").equals(build_records([1, 2][:expected_length]))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-xarray-revert-misaligned-variables.md")
+def test_dask_append_detects_a_variable_added_after_its_check(
+    store: ZarrStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def check_and_add_variable(*arguments: Any) -> None:
+        await check_added_arrays(*arguments)
+        # Unlike `to_thread`, this call does not inherit the append's context.
+        await asyncio.get_running_loop().run_in_executor(None, lambda: variable.to_zarr(store, mode="a"))
+
+    check_added_arrays, variable = _zarr_xarray._check_added_arrays, xarray.Dataset({"b": ("time", [1])})
+    build_records([1]).to_zarr(store)
+    monkeypatch.setattr(_zarr_xarray, "_check_added_arrays", check_and_add_variable)
+    with contextlib.suppress(epochstore.ConditionFailedError):
+        build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
+    assert zarr.open_array(store, path="a").shape == zarr.open_array(store, path="b").shape
 
 
 def test_assignments_do_not_starve_a_dataset_append(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
