@@ -236,6 +236,7 @@ Models found these, as testers or by reading.
 - [fortran-name-with-nul](bug-fortran-name-with-nul.md): A NUL truncated a Fortran name.
 - [fortran-valid-arrays-refused](bug-fortran-valid-arrays-refused.md): The Fortran module refused valid arrays.
 - [fsspec-block-cache-update](bug-fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
+- [fsspec-cached-append](bug-fsspec-cached-append.md): Modes `a` and `r+` through an fsspec cache erased other writers' appends.
 - [fsspec-cached-exclusive-creation](bug-fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
 - [fsspec-compressed-close](bug-fsspec-compressed-close.md): Closing a compressed file of `fsspec.open(...).open()` hides a failed write (open).
 - [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.

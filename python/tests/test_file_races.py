@@ -182,6 +182,31 @@ def test_exclusive_creation_through_a_cache_replaces_nothing(run: epochstore.Run
     assert cache.cat("result") == b"new"
 
 
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize(("mode", "expected"), [("ab", b"ABC"), ("a+b", b"ABC"), ("a", b"ABC"), ("r+b", b"CB")])
+def test_update_through_a_cache_keeps_other_appends(
+    run: epochstore.Run, protocol: str, mode: str, expected: bytes
+) -> None:
+    tree = FileSystem(run)
+    cache = fsspec.filesystem(protocol, fs=tree, skip_instance_cache=True)
+    tree.pipe("log", b"A")
+    assert cache.cat("log") == b"A"
+    with tree.open("log", "ab") as file:
+        file.write(b"B")
+    with cache.open("log", mode) as file:
+        cache.cat("log")
+        file.write(b"C" if "b" in mode else "C")
+    assert tree.cat("log") == cache.cat("log") == expected
+    with pytest.raises(epochstore.InvalidArgumentError), cache.transaction:
+        cache.open("log", mode)
+    with pytest.raises(epochstore.InvalidArgumentError):
+        fsspec.filesystem(protocol, fs=tree, compression="gzip", skip_instance_cache=True).open("log", mode)
+    files = fsspec.open_files([f"{protocol}::epochstore://{run.name}/log"], mode, epochstore={"pool": run.pool.path})
+    with pytest.raises(epochstore.InvalidArgumentError), files:
+        pass
+    assert tree.cat("log") == expected
+
+
 @pytest.mark.parametrize("is_url", [False, True])
 def test_threads_read_each_text_line_once(run: epochstore.Run, is_url: bool) -> None:
     tree, expected = FileSystem(run), [f"{index:05}\n" for index in range(20_000)]
