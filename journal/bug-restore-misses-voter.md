@@ -14,5 +14,8 @@ the missed voter and two restored ones run for 5 s before the other voters start
 a tolerated fault. The restore must then be repeated. The command keeps the missed voter's catalog, so containers and snapshots that
 were deleted after the backup stay deleted. With two missed voters, a tester also saw stripes that lacked over two fragments.
 
+**Open regression**, found by a tester. With few groups, three old copies of voters block the start although all other servers are current:
+`find_unrestored_minority` counts a server without newer index replicas as restored. No fix has been tried. The expected failure is `three_old_voters_block_start`.
+
 **Tests.** The case `missed_voter_leaves_groups_unserved`, and `the_single_log_of_a_server_that_a_restore_missed_is_not_chosen`.
 The expected failure `missed_voter_starts_before_restored_majority` shows the limit.
