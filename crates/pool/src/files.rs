@@ -104,7 +104,8 @@ pub fn probe_directory(directory: &Path) -> Result<()> {
     }
 }
 
-pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+/// Returns whether `error` is `ENOSPC` or `EDQUOT`.
+pub fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
@@ -130,9 +131,7 @@ pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io
     let open_spare =
         || File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&spare_path);
     let file = retry_on_resource_exhaustion(open_spare)?;
-    let mut padded = contents.to_vec();
-    padded.resize(contents.len().max(file.metadata()?.len() as usize), 0);
-    file.write_all_at(&padded, 0)?;
+    overwrite_file(&file, contents)?;
     let length = preallocate_file(&file, contents.len() as u64 + extra_bytes)?;
     file.sync_data()?;
     match renameat_with(CWD, &spare_path, CWD, path, RenameFlags::EXCHANGE) {
@@ -145,9 +144,26 @@ pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io
     Ok(file)
 }
 
-/// Replaces `path` atomically and durably with a file whose only record is `value`.
+/// Replaces `path` durably with a file whose only record is `value`.
+///
+/// That is atomic unless the file system has no space for the spare. An existing file is then overwritten in place, and a torn
+/// write leaves it without a record.
 pub fn write_record_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    replace_file(path, &encode_file(value), 0).map(drop)
+    let contents = encode_file(value);
+    match replace_file(path, &contents, 0) {
+        Err(error) if is_out_of_space(&error) && path.exists() => {
+            let file = retry_on_resource_exhaustion(|| File::options().write(true).open(path))?;
+            overwrite_file(&file, &contents).and_then(|()| file.sync_data())
+        }
+        result => result.map(drop),
+    }
+}
+
+/// Writes `contents` at offset 0, and zeros over the rest of `file`.
+fn overwrite_file(file: &File, contents: &[u8]) -> io::Result<()> {
+    let mut padded = contents.to_vec();
+    padded.resize(contents.len().max(file.metadata()?.len() as usize), 0);
+    file.write_all_at(&padded, 0)
 }
 
 /// Removes `path` and its spare durably, if they exist.

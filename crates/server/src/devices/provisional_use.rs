@@ -4,9 +4,8 @@
 //! They are then no evidence of the owner, for that server or for the one to which the disk returns.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 
-use epochstore_pool::{read_records, remove_record_file, write_record_file};
+use epochstore_pool::{is_out_of_space, read_records, remove_record_file, write_record_file};
 use epochstore_protocol::{Result, ServerId, describe_io_error};
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +33,9 @@ impl ProvisionalUse {
             return Ok(None);
         };
         if device.target.was_server_named() {
+            // A full copy-on-write file system can refuse a deletion. The next start repeats it.
             remove_record_file(&path)
+                .or_else(|error| if is_out_of_space(&error) { Ok(()) } else { Err(error) })
                 .map_err(|error| device.attribute_error(describe_io_error("delete", &path, error)))?;
             return Ok(None);
         }
@@ -43,7 +44,9 @@ impl ProvisionalUse {
             pool_directory::remove_files(device)?;
             address.clone_into(&mut record.address);
             record.suspected_owners.clear();
+            // With the old address, the record would make the next start delete this server's pool files.
             write_record_file(&path, &record)
+                .or_else(|error| if is_out_of_space(&error) { remove_record_file(&path) } else { Err(error) })
                 .map_err(|error| device.attribute_error(describe_io_error("replace", &path, error)))?;
         }
         Ok(Some(record))
@@ -61,7 +64,7 @@ impl ProvisionalUse {
     pub(super) fn create_record(&self, device: &Device) -> Result<(), Failure> {
         let path = device.directory.join(FILE_NAME);
         match write_record_file(&path, self) {
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Err(error) if is_out_of_space(&error) => {
                 tracing::warn!(path = %path.display(), %error, "cannot record the provisional use of a directory");
                 Ok(())
             }
