@@ -18,7 +18,7 @@ The case itself also waited forever at its barrier if one of its processes had f
 | two cores | 133 s | 70 s |
 | one core | 211 s | 84 s |
 
-**Cost and limits.** The main thread is taken to be the process's first. If a program embeds Python on another, signal handlers run only after a call.
+**Cost and limits.** The first version [misidentified the main thread](bug-embedded-python-signals.md) of an embedded interpreter.
 Under overload a refused call can still take [four timeouts](bug-extended-timeouts.md), because a slow connect is queue time.
 
 **Test.** `test_blocked_worker_threads_start_no_threads`.

@@ -7,8 +7,10 @@ import pickle
 import signal
 import subprocess
 import sys
+import sysconfig
 import weakref
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -39,6 +41,40 @@ try:
         raise KeyboardInterrupt
 except KeyboardInterrupt:
     print("interrupted")
+"""
+
+EMBEDDING_SOURCE = """
+#include <pthread.h>
+#include <stdlib.h>
+
+int Py_BytesMain(int, char **);
+static int argument_count;
+
+static void *run_interpreter(void *arguments) { exit(Py_BytesMain(argument_count, arguments)); }
+
+int main(int count, char **arguments) {
+    pthread_t thread;
+    argument_count = count;
+    return pthread_create(&thread, NULL, run_interpreter, arguments) || pthread_join(thread, NULL);
+}
+"""
+
+# A worker thread makes a call, and then becomes the main thread of a child. PR_SET_PDEATHSIG is 1.
+FORKING_THREAD_SCRIPT = f"""
+import concurrent.futures, ctypes, os, signal, sys, epochstore
+
+def run_child():
+    epochstore.connect(sys.argv[1])
+    if os.fork() == 0:
+        ctypes.CDLL(None).prctl(1, signal.SIGKILL)
+        try:
+            exec({INTERRUPTED_SCRIPT!r}, {{}})
+            sys.stdout.flush()
+        finally:
+            os._exit(0)
+    os.wait()
+
+concurrent.futures.ThreadPoolExecutor().submit(run_child).result()
 """
 
 # The handler interrupts a call that holds the run's lock, and needs that lock in this thread and in another.
@@ -83,9 +119,11 @@ def own_pool() -> Iterator[LocalPool]:
         yield pool
 
 
-def test_ctrl_c_and_exit_while_the_pool_is_paused(own_pool: LocalPool) -> None:
-    command = [sys.executable, "-c", INTERRUPTED_SCRIPT, own_pool.pool_path]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+def verify_interruption(own_pool: LocalPool, script: str, executable: Path | None = None) -> None:
+    command = [sys.executable, "-c", script, own_pool.pool_path]
+    with subprocess.Popen(
+        command, executable=executable, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as process:
         try:
             assert process.stdout.readline() == "ready\n"
             for server_index in range(SERVER_COUNT):
@@ -94,6 +132,23 @@ def test_ctrl_c_and_exit_while_the_pool_is_paused(own_pool: LocalPool) -> None:
             assert process.returncode == 0
         finally:
             process.kill()
+
+
+def test_ctrl_c_and_exit_while_the_pool_is_paused(own_pool: LocalPool) -> None:
+    verify_interruption(own_pool, INTERRUPTED_SCRIPT)
+
+
+def test_ctrl_c_after_a_fork_in_a_worker_thread(own_pool: LocalPool) -> None:
+    verify_interruption(own_pool, FORKING_THREAD_SCRIPT)
+
+
+def test_ctrl_c_in_an_interpreter_embedded_in_a_second_thread(own_pool: LocalPool, tmp_path: Path) -> None:
+    library_path, executable = Path(*sysconfig.get_config_vars("LIBDIR", "INSTSONAME")), tmp_path / "embedding"
+    if ".so" not in library_path.suffixes or not library_path.exists():
+        pytest.skip(f"{library_path} is not a shared library")
+    link_options = [str(library_path), f"-Wl,-rpath,{library_path.parent}", "-pthread", "-o", str(executable)]
+    subprocess.run(["cc", "-xc", "-", "-xnone", *link_options], input=EMBEDDING_SOURCE, text=True, check=True)
+    verify_interruption(own_pool, INTERRUPTED_SCRIPT, executable)
 
 
 def test_signal_handler_writes_a_checkpoint(own_pool: LocalPool) -> None:

@@ -3,6 +3,7 @@
 //! Each process has one runtime, which is never shut down. A forked child starts a runtime of its own, and neither
 //! uses nor drops anything that belongs to its parent's.
 
+use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::pin::Pin;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use std::{panic, process, ptr};
 
 use epochstore_client::{Error, HostStateGuard, Result};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -115,6 +117,7 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
     py: Python<'_>,
     call: impl FnOnce() -> F + Send,
 ) -> PyResult<T> {
+    let handles_signals = is_main_thread(py);
     let runtime = get_runtime(py)?;
     let result = py.detach(|| -> PyResult<Result<T>> {
         let _guards = (HostStateGuard::save_state(), runtime.enter());
@@ -127,8 +130,7 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
             {
                 break Ok(result);
             }
-            if !is_main_thread()
-                && let Some(result) = poll_until(Pin::as_mut(&mut future.value), || Some(Duration::MAX))
+            if !handles_signals && let Some(result) = poll_until(Pin::as_mut(&mut future.value), || Some(Duration::MAX))
             {
                 break Ok(result);
             }
@@ -142,11 +144,22 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
     result?.map_err(|error| convert_error(py, error))
 }
 
-/// Returns whether this is the process's first thread, or in a child the one that forked. Python runs signal handlers in
-/// no other.
-fn is_main_thread() -> bool {
-    // SAFETY: the system call has no arguments. glibc has a wrapper only from version 2.30 on.
-    unsafe { libc::syscall(libc::SYS_gettid) as u32 == process::id() }
+/// Returns whether Python runs signal handlers in this thread: the one that initialized it, or in a child the one that forked.
+///
+/// `signal.signal` raises `ValueError` in any other thread, before it rejects `handler=None` with `TypeError`.
+/// `threading.main_thread` is no substitute: before Python 3.13, it is the thread that first imported `threading`.
+fn is_main_thread(py: Python<'_>) -> bool {
+    thread_local! {
+        /// The process id for which the result is valid, and the result.
+        static CACHED_RESULT: Cell<(u32, bool)> = const { Cell::new((0, false)) };
+    }
+    let process_id = process::id();
+    if CACHED_RESULT.get().0 != process_id {
+        // The wrapper in `signal` is Python code, which would run pending handlers.
+        let result = py.import("_signal").and_then(|module| module.call_method1("signal", (libc::SIGINT, py.None())));
+        CACHED_RESULT.set((process_id, !result.is_err_and(|error| error.is_instance_of::<PyValueError>(py))));
+    }
+    CACHED_RESULT.get().1
 }
 
 /// Polls `future` until it is ready, or until `get_timeout` returns `None`.
