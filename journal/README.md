@@ -218,6 +218,7 @@ Models found these, as testers or by reading.
 - [drain-trusts-old-copy](bug-drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
 - [duplicate-fragments](bug-duplicate-fragments.md): A disk that returned left two copies of its fragments.
 - [early-fence](bug-early-fence.md): An early expiry fence made unapplied commits ambiguous.
+- [embedded-python-signals](bug-embedded-python-signals.md): Ctrl-C did not interrupt an interpreter embedded in a second thread.
 - [epochs-ahead-of-clocks](bug-epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.
 - [exclusion-after-crash](bug-exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
 - [extended-timeouts](bug-extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
@@ -330,6 +331,7 @@ Models found these, as testers or by reading.
 - [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
 - [possible-base-counts-as-ancestor](bug-possible-base-counts-as-ancestor.md): One of several possible bases counted as an ancestor.
 - [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
+- [provisional-record-on-full-disk](bug-provisional-record-on-full-disk.md): A full disk failed because its provisional-use record could not be replaced.
 - [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
 - [pytest-timeout](bug-pytest-timeout.md): The timeout of the Python tests asserted a speed.
 - [python-blocked-threads](bug-python-blocked-threads.md): Blocked Python threads starved the client's own threads.
@@ -343,6 +345,7 @@ Models found these, as testers or by reading.
 - [rebuilt-server-refuses-own-disk](bug-rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
 - [recovery-with-retired-seeds](bug-recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
 - [refused-define](bug-refused-define.md): A refused define had effects.
+- [refused-disks-are-adopted](bug-refused-disks-are-adopted.md): Two servers adopt each other's disks after refusing them (open).
 - [refused-writes-fill-pool](bug-refused-writes-fill-pool.md): Writes beyond a quota filled the pool.
 - [removed-disk-stops-writes](bug-removed-disk-stops-writes.md): Draining or unlisting a disk stopped all writes.
 - [rename-and-queued-writes](bug-rename-and-queued-writes.md): A rename skipped queued writes, or hid their failure.
