@@ -7,9 +7,10 @@
 With the faults 0, 0.7 and 2 s apart, 15, 11 and no stripes stayed unreadable. With simultaneous faults, rebuild won in 14 of 21 pools in one series, and in none of
 34 in others. What distinguishes those series is unknown.
 
-**Fix.** If the pool reports that everything is rebuilt, the test restarts it without the hung devices and audits every fragment. That audit passed in all 14 pools.
-A second pool then takes the former assertions about the end of the hang, with or without unreadable stripes.
+**Fix.** The test adds the fault `HungReads`, and requires unreadable stripes. Direct reads bypass the C library, so the fault blocks the reader
+thread in the `close` after its next read. The test issues that read itself when the hang starts.
 
-**Rejected.** Requiring unreadable stripes in one of five pools, which failed three times.
+`nothing_is_lost_while_rebuild_reads_devices_whose_syncs_hang` keeps the former fault and accepts either outcome. If everything is rebuilt, it restarts the pool without
+the hung devices and audits every fragment. A second pool then takes the assertions about the end of the hang.
 
-**Cost.** Some runs do not cover the return of unreadable stripes at the end of a hang.
+**Rejected.** Requiring unreadable stripes in one of five pools, which failed three times. Having only the second test, which can pass without any.

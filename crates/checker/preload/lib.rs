@@ -27,7 +27,7 @@ static ORIGINAL: AtomicPtr<c_void> = AtomicPtr::new(core::ptr::null_mut());
 #[link(name = "dl")]
 unsafe extern "C" {
     safe fn abort() -> !;
-    fn close(descriptor: c_int) -> c_int;
+    fn __close(descriptor: c_int) -> c_int;
     fn dlsym(handle: isize, name: *const c_char) -> *mut c_void;
     fn getenv(name: *const c_char) -> *const c_char;
     fn open(path: *const c_char, flags: c_int, ...) -> c_int;
@@ -47,7 +47,7 @@ fn read_offset_seconds() -> i64 {
         let descriptor = if path.is_null() { -1 } else { open(path, O_RDONLY) };
         if descriptor >= 0 {
             read(descriptor, (&raw mut offset_seconds).cast(), size_of::<i64>());
-            close(descriptor);
+            __close(descriptor);
         }
     }
     offset_seconds

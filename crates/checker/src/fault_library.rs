@@ -13,7 +13,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/injected_faults.so"));
 const LIBRARY_NAME: &str = "injected_faults.so";
 
-/// What happens to every `fdatasync` on a device.
+/// What happens to every `fdatasync` on a device, or to its reads.
 #[derive(Clone, Copy, Debug)]
 pub enum DeviceFault {
     /// It returns `EIO`.
@@ -22,6 +22,8 @@ pub enum DeviceFault {
     Slow,
     /// It blocks until the fault ends.
     Hung,
+    /// Each thread that reads with `O_DIRECT` blocks after its next batch of reads, until the fault ends.
+    HungReads,
 }
 
 impl DeviceFault {
@@ -30,6 +32,7 @@ impl DeviceFault {
             Self::Failed => "EPOCHSTORE_FAILED_DEVICE_LINK",
             Self::Slow => "EPOCHSTORE_SLOW_DEVICE_LINK",
             Self::Hung => "EPOCHSTORE_HUNG_DEVICE_LINK",
+            Self::HungReads => "EPOCHSTORE_HUNG_READS_LINK",
         }
     }
 }
@@ -46,7 +49,7 @@ impl FaultLibrary {
         let library = Self::create()?;
         for server in 0..cluster.get_server_count() {
             let mut environment = library.build_environment(&get_offset_path(cluster, server));
-            for fault in [DeviceFault::Failed, DeviceFault::Slow, DeviceFault::Hung] {
+            for fault in [DeviceFault::Failed, DeviceFault::Slow, DeviceFault::Hung, DeviceFault::HungReads] {
                 environment.push((fault.get_variable(), get_device_link_path(cluster, server, fault).into()));
             }
             cluster.set_server_environment(server, environment);

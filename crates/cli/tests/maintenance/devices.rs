@@ -8,6 +8,7 @@ use epochstore_checker::{DeviceFault, FaultLibrary, set_device_fault};
 use epochstore_client::{Health, PoolStatus};
 use epochstore_local_cluster::ClusterOptions;
 use epochstore_protocol::{DeviceState, DeviceStatus, ServerId, ServerState};
+use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::damage::swap_files;
@@ -21,12 +22,16 @@ fn get_options(target_count: usize) -> ClusterOptions {
     ClusterOptions { server_count: SERVER_COUNT, target_count, ..ClusterOptions::default() }
 }
 
-async fn start_filled(options: ClusterOptions) -> (TestPool, PoolStatus) {
-    let mut test = TestPool::start(options).await;
+async fn write_separate_stripes(test: &mut TestPool) {
     // Concurrent writes would share stripes.
     for index in 0..STRIPE_COUNT {
         test.write_ranges([(index * ARRAY_BYTES / STRIPE_COUNT, ARRAY_BYTES / STRIPE_COUNT)]).await;
     }
+}
+
+async fn start_filled(options: ClusterOptions) -> (TestPool, PoolStatus) {
+    let mut test = TestPool::start(options).await;
+    write_separate_stripes(&mut test).await;
     test.wait_for_status(|status| status.service_voters.len() == SERVER_COUNT).await;
     let status = test.settle_and_audit().await;
     assert_eq!(test.list_stripes().await.len(), STRIPE_COUNT);
@@ -159,59 +164,93 @@ async fn a_slow_device_is_avoided_and_a_hung_one_fails_alone() {
     test.settle_and_audit().await;
 }
 
-fn set_first_devices_hung(test: &TestPool, is_hung: bool) {
+fn set_first_device_faults(test: &TestPool, fault: DeviceFault, is_active: bool) {
     for server in 0..SERVER_COUNT {
         let directory = get_directory(test, server, 0);
-        set_device_fault(&test.cluster, server, DeviceFault::Hung, is_hung.then_some(&directory)).unwrap();
+        set_device_fault(&test.cluster, server, fault, is_active.then_some(&directory)).unwrap();
     }
 }
 
-/// Writes while a device hangs on every server, until stripes are unreadable or all are rebuilt. Returns the first and the last
-/// status. Hung devices still serve reads, so rebuild can finish between the detachments on different servers.
-async fn write_during_hang(test: &TestPool) -> (PoolStatus, PoolStatus) {
-    let before = test.settle_and_audit().await;
+fn list_incarnations(status: &PoolStatus) -> Vec<impl PartialEq + std::fmt::Debug> {
+    status.servers.iter().map(|server| server.incarnation).collect()
+}
+
+/// Writes while `fdatasync` hangs on a device of every server, until all of those have failed and a later status `is_expected`.
+async fn write_during_hang(test: &TestPool, is_expected: impl Fn(&PoolStatus) -> bool) -> PoolStatus {
     let directories = Vec::from_iter((0..SERVER_COUNT).map(|server| get_directory(test, server, 0)));
-    set_first_devices_hung(test, true);
+    set_first_device_faults(test, DeviceFault::Hung, true);
     // All voters have their logs on the hung devices.
     let (container, hung) = tokio::join!(
         test.pool.create_container("created-during-the-hang", Default::default()),
         write_until(test, |status| directories.iter().all(|directory| is_failed(status, directory)))
     );
     container.unwrap();
-    let was_rebuilt = Cell::new(false);
-    let last = write_until(test, |status| {
-        let is_rebuilt =
-            (status.degraded_stripe_count, status.unverified_holder_count, status.unserved_group_count) == (0, 0, 0);
-        // One status can miss a report that passes from a holder to a leader meanwhile.
-        let is_rebuild_confirmed = was_rebuilt.replace(is_rebuilt) && is_rebuilt;
-        status.stripe_count > hung.stripe_count + 10 && (status.has_unreadable_stripes || is_rebuild_confirmed)
-    })
-    .await;
-    (before, last)
+    write_until(test, |status| is_expected(status) && status.stripe_count > hung.stripe_count + 10).await
+}
+
+/// Ends the faults, and checks that nothing is lost and that no server has restarted since the status `before`.
+async fn verify_recovery_from_hang(test: &TestPool, before: &PoolStatus) {
+    for fault in [DeviceFault::HungReads, DeviceFault::Hung] {
+        set_first_device_faults(test, fault, false);
+    }
+    let after = test.wait_for_status(|status| status.health == Health::Healthy).await;
+    test.settle_and_audit().await;
+    assert_eq!(list_incarnations(&after), list_incarnations(before));
+
+    restart_with_targets(test, &[0, 1], &[]);
+    test.settle_and_audit().await;
+    test.pool.open_container("created-during-the-hang").await.unwrap();
 }
 
 #[tokio::test]
 async fn writes_continue_and_nothing_is_lost_while_a_device_hangs_on_every_server() {
-    let (mut test, mut _library) = start_with_fault_library(get_options(2)).await;
-    let (mut before, last) = write_during_hang(&test).await;
+    let (mut test, _library) = start_with_fault_library(get_options(2)).await;
+    write_separate_stripes(&mut test).await;
+    let before = test.settle_and_audit().await;
+    let stripes = test.list_stripes().await;
+    set_first_device_faults(&test, DeviceFault::HungReads, true);
+    // The first read of each hung device blocks its reader thread, so rebuild gets no fragment from it.
+    let block_readers = join_all(before.servers.iter().map(async |server| {
+        for (scope, stripe) in &stripes {
+            let Some(index) = stripe.holders.iter().position(|&holder| holder == server.id) else { continue };
+            let _ = test.fetch_fragment(*scope, stripe, index as u8).await;
+        }
+        std::future::pending::<()>().await;
+    }));
+    tokio::select! {
+        _ = block_readers => {}
+        _ = write_during_hang(&test, |status| status.has_unreadable_stripes) => {}
+    }
+    verify_recovery_from_hang(&test, &before).await;
+}
+
+/// The devices still serve reads, so rebuild can finish between the detachments on different servers.
+#[tokio::test]
+async fn nothing_is_lost_while_rebuild_reads_devices_whose_syncs_hang() {
+    let start_hung_pool = async || {
+        let (test, library) = start_with_fault_library(get_options(2)).await;
+        let (before, was_rebuilt) = (test.settle_and_audit().await, Cell::new(false));
+        let last = write_during_hang(&test, |status| {
+            let is_rebuilt =
+                (status.degraded_stripe_count, status.unverified_holder_count, status.unserved_group_count)
+                    == (0, 0, 0);
+            // One status can miss a report that passes from a holder to a leader meanwhile.
+            was_rebuilt.replace(is_rebuilt) && is_rebuilt || status.has_unreadable_stripes
+        })
+        .await;
+        (test, library, before, last)
+    };
+    let (mut test, mut _library, mut before, last) = start_hung_pool().await;
     if !last.has_unreadable_stripes {
+        assert_eq!(list_incarnations(&last), list_incarnations(&before));
         // That status is right only if the other devices have every fragment.
         restart_with_targets(&test, &[1], &[]);
         test.settle_and_audit().await;
+        test.pool.open_container("created-during-the-hang").await.unwrap();
         drop(test);
-        (test, _library) = start_with_fault_library(get_options(2)).await;
-        (before, _) = write_during_hang(&test).await;
+        (test, _library, before, _) = start_hung_pool().await;
     }
-    set_first_devices_hung(&test, false);
-    let after = test.wait_for_status(|status| status.health == Health::Healthy).await;
-    test.settle_and_audit().await;
-    let list_incarnations =
-        |status: &PoolStatus| Vec::from_iter(status.servers.iter().map(|server| server.incarnation));
-    assert_eq!(list_incarnations(&after), list_incarnations(&before));
-
-    restart_with_targets(&test, &[0, 1], &[]);
-    test.settle_and_audit().await;
-    test.pool.open_container("created-during-the-hang").await.unwrap();
+    verify_recovery_from_hang(&test, &before).await;
 }
 
 #[tokio::test]
