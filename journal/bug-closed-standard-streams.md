@@ -6,7 +6,10 @@
 
 **Cause.** Before `main`, Rust's runtime opens `/dev/null` for each closed standard descriptor.
 
-**Fix.** An earlier initializer opens `/` with `O_PATH` for a closed stdin or stdout. Both commands then fail with `EBADF`, as `cat` does.
+**Fix.** An earlier initializer opens `/` read-only for a closed stdin or stdout. Both commands then fail, as `cat` does.
+
+**A regression,** found by another such tester. The first fix used `O_PATH`, which the runtime's `poll` reports as closed. So
+`/dev/null` became descriptor 3, and `put run/array /dev/fd/3 <&-` emptied the array.
 
 **Rejected.** Refusing a stdin that is `/dev/null` in read-write mode: Python's `subprocess.DEVNULL` is the same.
 

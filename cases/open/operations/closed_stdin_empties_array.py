@@ -17,6 +17,8 @@ def check_behaviour(pool):
         (f"put run/array - 0{REDIRECTION}", (1, "data")),
         (f"put run/array /dev/stdin 0{REDIRECTION}", (1, "data")),
         (f"put run/array - 0{REDIRECTION} >&- 2>&-", (1, "data")),
+        (f"put run/array /dev/fd/3 0{REDIRECTION}", (1, "data")),
+        (f"put run/array /dev/fd/3 1{REDIRECTION}", (1, "data")),
         (f"get run/array 1{REDIRECTION}", (1, "data")),
         ("array list run <&- >&- 2>&-", (0, "data")),
         ("put run/array - <>/dev/null", (0, "")),
