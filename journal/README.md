@@ -281,6 +281,7 @@ Models found these, as testers or by reading.
 - [mount-deadlocks](bug-mount-deadlocks.md): The mount waited for itself.
 - [mount-exit](bug-mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
 - [mount-exit-modification-time](bug-mount-exit-modification-time.md): Writes during a mount's exit kept the old modification time.
+- [mount-exit-short-count](bug-mount-exit-short-count.md): When a mount ends, a stored write can return a short count.
 - [mount-forced-unmount](bug-mount-forced-unmount.md): A forced unmount stored a part of a write twice.
 - [mount-handled-signals](bug-mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
 - [mount-interrupted-change](bug-mount-interrupted-change.md): A change took effect after `EINTR` (K20).

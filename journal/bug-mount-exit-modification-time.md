@@ -6,9 +6,12 @@
 
 **Cause.** `close_files` stored the times once, and the mount committed writes until its process ended.
 
-**Fix.** The exit first waits for the commits in progress, and later writes fail with `ENOTCONN`. Appends are exempt, because
-their commits include the time.
+**Fix.** New writes fail with `ENOTCONN`, and the exit waits 1 s for the commits in progress. A write whose commit ends later
+fails too.
 
-**Cost.** In an outage the exit also waits for running writes to time out: 5.5 s instead of 2.9 s with `--timeout 3`.
+**A regression,** found by another such tester. The first fix waited without a limit, so in an outage SIGTERM took a whole
+further `--timeout`.
 
-**Test.** The case `mount_termination_keeps_modification_time`.
+**Cost.** In an outage the exit takes 1 s longer. A write that fails at the exit may be stored with the old time.
+
+**Tests.** The cases `mount_termination_keeps_modification_time` and `mount_termination_waits_for_write`.

@@ -12,6 +12,7 @@ mod values;
 
 use std::io;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use epochstore_bench::{BenchArguments, run_bench};
@@ -108,7 +109,9 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
         Command::Array(command) => run_on_runtime(array::run_command(context, command)),
         Command::Snapshot(command) => run_on_runtime(snapshot::run_command(context, command)),
         Command::Checkpoint(command) => run_on_runtime(checkpoint::run_command(context, command)),
-        Command::Mount(arguments) => run_on_workers(mount::WORKER_COUNT_MAX, mount::run_command(context, arguments)),
+        Command::Mount(arguments) => {
+            run_on_workers(mount::WORKER_COUNT_MAX, mount::SHUTDOWN_TIMEOUT, mount::run_command(context, arguments))
+        }
         Command::Credential(command) => run_on_runtime(credential::run_command(context, command)),
     }
 }
@@ -116,14 +119,18 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
 /// Runs `command` on this thread and the client's tasks on others, so `command` may block on stdin and stdout.
 fn run_on_runtime(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     const WORKER_COUNT_MAX: usize = 4;
-    run_on_workers(WORKER_COUNT_MAX, command)
+    run_on_workers(WORKER_COUNT_MAX, Duration::ZERO, command)
 }
 
-fn run_on_workers(worker_count_max: usize, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+fn run_on_workers(
+    worker_count_max: usize,
+    shutdown_timeout: Duration,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     let worker_count = std::thread::available_parallelism().map_or(1, usize::from).min(worker_count_max);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     let result = runtime.block_on(command);
-    runtime.shutdown_background();
+    runtime.shutdown_timeout(shutdown_timeout);
     result
 }
 

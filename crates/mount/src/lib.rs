@@ -3,6 +3,7 @@
 mod backing_files;
 mod blocking_calls;
 mod caller;
+mod exit_lock;
 mod inode;
 mod interrupts;
 mod kernel_size;

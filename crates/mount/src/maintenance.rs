@@ -19,6 +19,10 @@ const UNLINKED_LIFETIME: Duration = Duration::from_secs(600);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(60);
 /// How often the kernel learns the size of each open file.
 const SIZE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// How long the exit waits for running commits of writes. Without an outage their callers then learn the result.
+const EXIT_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the exit waits for the remaining requests of committed calls. The kernel can end a call without a message.
+const EXIT_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl MountState {
     pub(crate) async fn run_maintenance(self: &Arc<Self>) -> Infallible {
@@ -92,9 +96,11 @@ impl MountState {
         is_unused
     }
 
-    /// Waits for the commits of writes that are in progress, and makes all later ones fail. Appends are exempt.
+    /// Refuses new writes, and lets running ones finish. One whose commit exceeds `EXIT_COMMIT_TIMEOUT` fails.
     pub(crate) async fn stop_writes(&self) {
-        std::mem::forget(self.exit_lock.write().await);
+        self.write_commit_lock.stop_operations(EXIT_COMMIT_TIMEOUT).await;
+        let timeout = if self.is_disconnected() { Duration::ZERO } else { EXIT_REPLY_TIMEOUT };
+        self.write_reply_lock.stop_operations(timeout).await;
     }
 
     /// Does what closing every descriptor would. All data is committed already, so a failure is only printed.

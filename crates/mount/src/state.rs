@@ -17,6 +17,7 @@ use tokio::sync::OwnedRwLockWriteGuard;
 
 use crate::backing_files::BackingFiles;
 use crate::blocking_calls::BlockingCalls;
+use crate::exit_lock::ExitLock;
 use crate::inode::Inode;
 use crate::interrupts::{DetachedChanges, Repetition, wait_for_interruption};
 use crate::lookups::LookupHistory;
@@ -50,8 +51,10 @@ pub(crate) struct MountState {
     /// The listing of each open directory handle that has been read.
     pub(crate) listings: Mutex<HashMap<FileHandle, Arc<[DirectoryEntry]>>>,
     pub(crate) detached_changes: DetachedChanges,
-    /// Shared during the commit of a write other than an append, and exclusive once the mount exits.
-    pub(crate) exit_lock: tokio::sync::RwLock<()>,
+    /// Held during the commit of a write.
+    pub(crate) write_commit_lock: ExitLock,
+    /// Held from the end of that commit to the reply to its last request.
+    pub(crate) write_reply_lock: ExitLock,
     pub(crate) call_budget: Arc<WriteBudget>,
     pub(crate) blocking_calls: BlockingCalls,
     pub(crate) lookup_history: LookupHistory,
@@ -105,7 +108,8 @@ impl MountState {
             unlinked_files: Mutex::default(),
             listings: Mutex::default(),
             detached_changes: DetachedChanges::default(),
-            exit_lock: Default::default(),
+            write_commit_lock: ExitLock::default(),
+            write_reply_lock: ExitLock::default(),
             call_budget: WriteBudget::new(CALL_BUDGET_BYTES),
             blocking_calls: BlockingCalls::default(),
             lookup_history: LookupHistory::default(),

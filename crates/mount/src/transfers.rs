@@ -9,6 +9,7 @@ use fuser::{Errno, FileHandle, OpenFlags};
 use futures::FutureExt;
 
 use crate::caller::{WriteCall, check_page_read, find_write_call};
+use crate::exit_lock::ExitGuard;
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_cancellable, run_query};
 use crate::notifications::KernelNotifier;
@@ -78,6 +79,10 @@ impl Inode {
 }
 
 impl MountState {
+    pub(crate) fn is_disconnected(&self) -> bool {
+        self.notifier.get().is_some_and(KernelNotifier::is_disconnected)
+    }
+
     /// Returns once the bytes of a `request` are committed.
     pub(crate) async fn serve_write(
         self: &Arc<Self>,
@@ -95,21 +100,22 @@ impl MountState {
         let previous = previous.filter(|previous| previous.is_continued_by(call.as_ref(), offset));
         let call = call.as_ref().filter(|call| previous.is_some() || !call.has_other_target);
         let (partial_call, data) = match previous {
-            Some(_) => (previous, request.clone()),
+            Some(_) => (previous.clone(), request.clone()),
             None => run_query(context, PartialCall::begin_call(call, self, offset, &request).map(Ok)).await?,
         };
+        let mut reply_guard = None;
         if !previous.is_some_and(|previous| previous.is_committed) {
             // `call` and `data` are valid only if the caller was still blocked after they had been read.
-            if self.notifier.get().is_some_and(KernelNotifier::is_disconnected) {
+            if self.is_disconnected() {
                 return Err(Errno::ENOTCONN);
             }
             let target = inode.find_write_target(call, open_flags, offset)?;
-            self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?;
+            reply_guard = Some(self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?);
         }
         inode.replace_partial_call(
             handle,
             context.pid(),
-            partial_call.and_then(|call| call.skip_request(request.len())),
+            partial_call.and_then(|call| call.skip_request(request.len(), reply_guard)),
         );
         Ok(())
     }
@@ -122,19 +128,16 @@ impl MountState {
         (target, offset): (WriteTarget, u64),
         data: Bytes,
         clears_set_id_bits: bool,
-    ) -> Result<()> {
+    ) -> Result<ExitGuard> {
+        let _commit_guard = self.write_commit_lock.acquire_guard()?;
         inode.begin_size_increase(offset + data.len() as u64)?;
         let write = |state: Arc<Self>| {
             let inode = inode.clone();
-            async move {
-                // The commit of an append includes the modification time, so the exit need not wait for it.
-                let guard = (target == WriteTarget::Offset).then(|| state.exit_lock.try_read());
-                let _guard = guard.transpose().map_err(|_| Errno::ENOTCONN)?;
-                inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await
-            }
+            async move { inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await }
         };
         let Err(size) = self.run_change(context, Repetition::Unsafe, write).await? else {
-            return Ok(());
+            // After `stop_writes`, a success could lack its modification time, or have a short count.
+            return self.write_reply_lock.acquire_guard();
         };
         print_error(format_args!(
             "a write at offset={offset} of inode {} may be an append, but another host has changed the size to {size}. \

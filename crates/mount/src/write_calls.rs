@@ -12,19 +12,22 @@ use epochstore_stripe::Buffer;
 
 use crate::blocking_calls::run_without_descriptors;
 use crate::caller::{WriteCall, WriteSource};
+use crate::exit_lock::ExitGuard;
 use crate::state::MountState;
 
 /// The kernel shortens a longer call to just below this length.
 pub(crate) const CALL_BYTES_LIMIT: usize = 1 << 31;
 
 /// A thread's identified call of which further requests may follow.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct PartialCall {
     call: WriteCall,
     next_offset: u64,
     remaining_bytes: usize,
     /// Otherwise each request is committed by itself.
     pub(crate) is_committed: bool,
+    /// Without it, an exit between two requests would make a committed call return a short count.
+    reply_guard: Option<ExitGuard>,
 }
 
 /// An address and a length in the caller's memory, with the layout of `iovec`.
@@ -52,7 +55,8 @@ impl PartialCall {
         let Some(&call) = call.filter(|call| !call.has_other_target) else { return (None, request.clone()) };
         let Some(ranges) = call.list_ranges(state).await else { return (None, request.clone()) };
         let total_bytes = sum_lengths(&ranges);
-        let partial_call = Self { call, next_offset: offset, remaining_bytes: total_bytes, is_committed: false };
+        let partial_call =
+            Self { call, next_offset: offset, remaining_bytes: total_bytes, is_committed: false, reply_guard: None };
         if total_bytes > request.len()
             && let Some(bytes) = call.copy_data(state, offset, ranges, total_bytes).await
             // They differ if the call goes to a file system above this one that transforms its bytes.
@@ -69,14 +73,15 @@ impl PartialCall {
         self.next_offset == offset && call.is_some_and(|call| self.call.is_same_call(call, offset))
     }
 
-    /// Returns what remains after a request.
-    pub(crate) fn skip_request(self, byte_count: usize) -> Option<Self> {
+    /// Returns what remains after a request. `reply_guard` is from that request's commit, if it had one.
+    pub(crate) fn skip_request(self, byte_count: usize, reply_guard: Option<ExitGuard>) -> Option<Self> {
         Some(Self {
             next_offset: self.next_offset + byte_count as u64,
             remaining_bytes: self
                 .remaining_bytes
                 .checked_sub(byte_count)
                 .filter(|&remaining_bytes| remaining_bytes > 0)?,
+            reply_guard: self.reply_guard.or(reply_guard).filter(|_| self.is_committed),
             ..self
         })
     }

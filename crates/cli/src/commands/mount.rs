@@ -13,6 +13,8 @@ use crate::values::parse_duration;
 
 /// One mount encodes, verifies and copies the data of all processes of a host.
 pub const WORKER_COUNT_MAX: usize = 16;
+/// How long the exit waits for the runtime's threads, which may be sending the replies to committed writes.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
