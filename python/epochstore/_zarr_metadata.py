@@ -15,6 +15,7 @@ import inspect
 import itertools
 import json
 import sys
+import uuid
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextvars import ContextVar
 from typing import Any, NamedTuple, TypeAlias
@@ -535,6 +536,13 @@ def _replace_attributes(original: Method, attributes: Attributes, d: dict[str, A
     _change_attributes(attributes, d, lambda _: True)
 
 
+def _initialize_array(original: Method, array: AsyncArray[Any], *arguments: Any, **options: Any) -> None:
+    """Give each handle its own Dask keys, because the values change. Dask derives them from its pickled fields."""
+    original(array, *arguments, **options)
+    if is_conditional(array.store_path):
+        vars(array.store_path)["_epochstore_token"] = uuid.uuid4().hex
+
+
 def _wrap_node_method(owner: object, name: str, wrapper: Method) -> None:
     def dispatch_call(original: Method, target: Any, *arguments: Any, **options: Any) -> Any:
         node = target._obj if isinstance(target, Attributes) else target
@@ -544,6 +552,7 @@ def _wrap_node_method(owner: object, name: str, wrapper: Method) -> None:
     wrap_method(owner, name, dispatch_call)
 
 
+wrap_method(AsyncArray, "__init__", _initialize_array)
 _wrap_node_method(AsyncArray, "_set_selection", _set_selection)
 _wrap_node_method(AsyncArray, "setitem", _set_item)
 _wrap_node_method(Group, "update_attributes_async", _replace_group_attributes)

@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import dask.array
 import numpy as np
 import pytest
 import xarray
@@ -17,6 +18,7 @@ import zarr
 
 import epochstore
 from epochstore.files import FileSystem
+from epochstore.zarr_store import ZarrStore
 
 
 def open_group(run: epochstore.Run, path: str = "data.zarr", mode: Any = "a", **options: Any) -> Any:
@@ -296,3 +298,19 @@ def test_upload_in_a_transaction_omits_deleted_chunks(run: epochstore.Run, tmp_p
         file_system.put(f"{tmp_path}/b/", "data.zarr/a/b", recursive=True)
         assert not FileSystem(run).exists("data.zarr/a/b/zarr.json")
     assert open_group(run, "data.zarr/a")["b"][:].tolist() == [0] * 11 + [2]
+
+
+@pytest.mark.parametrize("is_url", [False, True])
+@pytest.mark.parametrize("uses_xarray", [False, True])
+def test_reopened_array_has_its_own_dask_keys(run: epochstore.Run, is_url: bool, uses_xarray: bool) -> None:
+    def open_array() -> Any:
+        if uses_xarray:
+            return xarray.open_dataset(source, engine="zarr", consolidated=False, **options).chunk()["a"].data
+        return dask.array.from_zarr(source, component="a", **options)
+
+    source: Any = f"epochstore://{run.name}/data.zarr" if is_url else ZarrStore(run)
+    options: dict[str, Any] = {"storage_options": {"pool": run.pool.path}} if is_url else {}
+    xarray.Dataset({"a": ("x", [1])}).to_zarr(source, consolidated=False, **options)
+    old = open_array().persist()
+    zarr.open_array(source, path="a", **options)[:] = 2
+    assert (open_array() - old).compute().tolist() == [1]
