@@ -440,6 +440,7 @@ Models found these, as testers or by reading.
 - [zarr-reload-changed-handle](bug-zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
 - [zarr-rollback-of-unfinished-deletion](bug-zarr-rollback-of-unfinished-deletion.md): A rollback made a live Zarr array garbage of an unfinished deletion.
 - [zarr-snapshot-after-restore](bug-zarr-snapshot-after-restore.md): A pickled Zarr store of a discarded snapshot read the backup's values.
+- [zarr-starved-consolidation](bug-zarr-starved-consolidation.md): An appender starves a consolidation that outlasts the history window (open).
 - [zarr-torn-shard-read](bug-zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
 - [zarr-unfinished-deletion](bug-zarr-unfinished-deletion.md): An unfinished Zarr deletion affected later arrays.
 - [zarr-url-conflicts](bug-zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.

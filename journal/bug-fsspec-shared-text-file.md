@@ -6,6 +6,9 @@
 
 **Fix.** `FileSystem.open` and `fsspec.open` return a subclass whose reads hold the binary file's lock. Compressed and cached files keep fsspec's wrapper.
 
+**Open** for those files, as a model showed with `cache_type`. They have no such lock, and no fix was tried.
+Expected failure: `test_threads_read_each_cached_text_line_once`.
+
 **Cost.** Three Python calls per line.
 
 **Test.** `test_threads_read_each_text_line_once`.

@@ -207,6 +207,19 @@ def test_update_through_a_cache_keeps_other_appends(
     assert tree.cat("log") == expected
 
 
+# Not strict: the result depends on the threads' scheduling.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bug-fsspec-shared-text-file.md")
+def test_threads_read_each_cached_text_line_once(run: epochstore.Run) -> None:
+    tree, expected = FileSystem(run), [f"{index:05}\n" for index in range(20_000)]
+    tree.pipe_file("file", "".join(expected).encode())
+    reader = tree.open("file", "r", cache_type="readahead", block_size=16384)
+    with reader, concurrent.futures.ThreadPoolExecutor(4) as threads:
+        futures = [threads.submit(lambda: [*reader]) for _ in range(4)]
+    assert not any(future.exception() for future in futures)
+    is_complete = sorted(line for future in futures for line in future.result()) == expected
+    assert is_complete
+
+
 @pytest.mark.parametrize("is_url", [False, True])
 def test_threads_read_each_text_line_once(run: epochstore.Run, is_url: bool) -> None:
     tree, expected = FileSystem(run), [f"{index:05}\n" for index in range(20_000)]

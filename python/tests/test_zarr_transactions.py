@@ -229,6 +229,21 @@ def test_paused_consolidation_keeps_a_later_one(store: ZarrStore, zarr_format: i
     assert zarr.open_consolidated(store)["a"].shape == (3,)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-zarr-starved-consolidation.md")
+def test_consolidation_beyond_the_history_window_finishes(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def append_and_save(*arguments: Any, **options: Any) -> None:
+        # The first pass is the one at an epoch.
+        if (pass_index := next(pass_indexes, None)) == 0:
+            raise epochstore.EpochReclaimedError("injected")
+        assert pass_index is not None, "every pass has conflicted"
+        await asyncio.get_running_loop().run_in_executor(None, array.append, [2])
+        await save_metadata(*arguments, **options)
+
+    array, pass_indexes, save_metadata = create_array(store, 2, {}), iter(range(4)), zarr.AsyncGroup._save_metadata
+    monkeypatch.setattr(zarr.AsyncGroup, "_save_metadata", append_and_save)
+    zarr.consolidate_metadata(store)
+
+
 def test_concurrent_creation_is_refused_or_opens_the_array(store: ZarrStore) -> None:
     with (
         intercept_call(ZarrStore, "_commit_blobs", 0, lambda: create_array(store, 2, {})),
