@@ -16,6 +16,7 @@ is before its groups adopt shorter logs, so the next handshake reports it. Then:
 
 A group that adopts restarted logs after the command stores the epochs between its last one and the restart, and refuses reads at them
 with `EpochReclaimed`. The snapshots that remain are below that range. The ranges are an optional suffix of the image's header.
+It also refuses to close such an epoch. A third tester had shown that a commit or snapshot could otherwise succeed at one, and be unreadable.
 
 **Rejected.**
 - Refusing every earlier client. A Python process shares its connection, so it could not connect again.
@@ -28,8 +29,9 @@ latest epoch of an idle group can be in another's range until the next snapshot,
 
 **Open.** After a restore, a read at an explicit epoch from after the backup returns the backup's values: a group cannot tell a restore
 from a restart. The same holds for old disks that lack only unreported writes (`old_disks_lack_unreported_write`). A commit whose last
-request is repeated across the command is not verified.
+request is repeated across the command is not verified. A reader that has verified its snapshot reads such old disks even after the deletion.
+A group cannot tell whether it lost writes, so it also refuses intact epochs (`lossless_recovery_refuses_history`).
 
 **Tests.** `an_accepted_loss_advances_the_restored_version_once`, `an_accepted_loss_makes_only_the_lost_epochs_unreadable`, and the cases
 `accepted_loss_reaches_connected_clients`, `accepted_loss_open_attempt_commits_holes`, `accepted_loss_open_reader_mixes_steps`,
-`accepted_loss_attached_reader_mixes_steps` and `accepted_loss_changes_explicit_epoch`.
+`accepted_loss_attached_reader_mixes_steps`, `commit_promotes_lost_epoch` and `accepted_loss_changes_explicit_epoch`.

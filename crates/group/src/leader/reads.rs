@@ -26,6 +26,7 @@ pub(super) struct Read {
 impl Leader {
     pub(super) fn handle_close(&mut self, token: u64, epoch: Epoch, context: &mut Context) -> Result<()> {
         self.check_issued_epoch(epoch, context)?;
+        self.replica.state.check_epoch_not_lost(epoch)?;
         let waiter = Waiter::LastEpoch { token, minimum: epoch };
         if self.is_closed(epoch, context) {
             self.log.request_confirmation(waiter, context.now.monotonic);

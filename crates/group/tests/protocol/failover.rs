@@ -321,6 +321,7 @@ fn an_accepted_loss_does_not_serve_a_snapshot_whose_writes_are_lost() {
     cluster.call_pool(&PoolRequest::DeleteSnapshot { token: 2, container, name, is_expiring_only: false }).unwrap();
     assert_eq!(cluster.read(FIRST, LATEST).unwrap().unwrap().1, 1);
     assert!(matches!(cluster.read(FIRST, ReadEpoch::Issued(epoch)), Err(Error::EpochReclaimed { .. })));
+    assert!(matches!(cluster.call_group(FIRST, GroupRequest::Close(epoch)), Err(Error::EpochReclaimed { .. })));
     let epoch_during_refusal = Epoch::from_unix_time(epoch.to_unix_time() + Duration::from_secs(60));
     assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(epoch_during_refusal)).unwrap().unwrap().1, 1);
 }
