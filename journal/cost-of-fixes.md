@@ -37,3 +37,15 @@ At a1e80b8, and at 87bc3e0 for the limited links, by the same method on 36 serve
 | its restart | 2.7 to 4.2 s | 2.9 to 4.6 s |
 | checkpoint on 200 Mbit/s links | 10.4 to 12.0 s | 10.3 to 10.7 s |
 | its restart | 8.8 to 9.0 s | 9.0 to 9.4 s |
+
+At c4b8cba, and at d9bf231 for the limited links:
+
+| operation | 0.4.0 | with the fixes |
+|---|---|---|
+| `large`: checkpoint | 2.8 to 3.1 s | 3.1 to 3.5 s |
+| its restart | 3.0 to 3.3 s | 3.1 to 3.3 s |
+| `full-size`: checkpoint | 3.1 to 3.3 s | 3.7 to 4.5 s |
+| its defines | 0.05 s | 0.62 to 0.73 s |
+| its restart | 2.9 to 3.0 s | 2.9 to 3.3 s |
+| checkpoint on 200 Mbit/s links | 11.3 to 12.5 s | 11.2 to 12.1 s |
+| its restart | 9.4 to 10.2 s | 9.4 to 10.7 s |
