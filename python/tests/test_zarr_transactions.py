@@ -422,15 +422,26 @@ def test_fenced_dask_append_stores_nothing(store: ZarrStore, monkeypatch: pytest
     assert zarr.open_array(store, path="time")[:].tolist() == read_after_growth(store) == [1]
 
 
-def test_dask_append_renews_its_markers(store: ZarrStore) -> None:
+@pytest.mark.parametrize("is_pickled", [False, True])
+def test_dask_append_renews_its_markers(store: ZarrStore, monkeypatch: pytest.MonkeyPatch, is_pickled: bool) -> None:
     def wait_for_renewal(block: Any) -> Any:
         initial_epochs = store._read_epochs(keys)
         wait_until(lambda: {*store._read_epochs(keys)}.isdisjoint([None, *initial_epochs]))
         return block
 
+    def run_task(sources: Any, targets: Any, **options: Any) -> None:
+        copied_targets.append(pickle.loads(pickle.dumps(targets[0])))
+        copied_targets[0][1:2] = wait_for_renewal(2)
+
+    copied_targets: list[Any] = []
     keys = [*map(_zarr_transactions.format_shape_marker_key, ["a", "time"])]
     build_records([1]).to_zarr(store)
+    if is_pickled:
+        monkeypatch.setattr("dask.array.store", run_task)
     build_lazy_records([2], wait_for_renewal).to_zarr(store, append_dim="time")
+    if is_pickled:
+        # A scheduler may repeat a task after the commit.
+        copied_targets[0][1:2] = 2
     assert store._read_epochs(keys) == [None, None]
     assert xarray.open_zarr(store).equals(build_records([1, 2]))
 
