@@ -239,6 +239,7 @@ Models found these, as testers or by reading.
 - [fsspec-block-cache-update](bug-fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
 - [fsspec-cached-append](bug-fsspec-cached-append.md): Modes `a` and `r+` through an fsspec cache erased other writers' appends.
 - [fsspec-cached-exclusive-creation](bug-fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
+- [fsspec-cached-read-undoes-write](bug-fsspec-cached-read-undoes-write.md): A read through `filecache::` undoes an open write (open).
 - [fsspec-compressed-close](bug-fsspec-compressed-close.md): Closing a compressed file of `fsspec.open(...).open()` hides a failed write (open).
 - [fsspec-identity-by-name](bug-fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
 - [fsspec-interrupted-close](bug-fsspec-interrupted-close.md): After Ctrl-C in an outage, closing an fsspec file waits for timeouts (open).
@@ -431,6 +432,7 @@ Models found these, as testers or by reading.
 - [zarr-deletion-without-space](bug-zarr-deletion-without-space.md): Zarr could not free space in a full pool.
 - [zarr-early-mapper](bug-zarr-early-mapper.md): A mapper that preceded the import of Zarr lost appends.
 - [zarr-first-url-call](bug-zarr-first-url-call.md): A process's first `open_array` of a URL failed beside a concurrent creation.
+- [zarr-handle-keeps-dask-keys](bug-zarr-handle-keeps-dask-keys.md): A Zarr handle keeps its Dask keys after a write (open).
 - [zarr-hierarchy-creation](bug-zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
 - [zarr-hierarchy-overwrite](bug-zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.
 - [zarr-multi-key-updates](bug-zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.

@@ -4,8 +4,11 @@
 
 **Cause.** fsspec changes its stale local copy, and uploads all of it.
 
-**Fix.** These modes bypass the cache, [like `x`](bug-fsspec-cached-exclusive-creation.md). The open and the close remove the local copy.
+**Fix.** These caches refuse both modes before anything changes. The error names the plain URL.
 
-**Cost.** The cache's transactions, `open_files` and `compression` refuse these modes. The open file has no local descriptor.
+**Rejected.** Bypassing the cache, [like `x`](bug-fsspec-cached-exclusive-creation.md), and removing the local copy at the open and the close. A model, as a tester, found three regressions:
+concurrent reads raised `FileNotFoundError`, reads missed flushed appends, and the close deleted the staged data of an open `wb` file.
 
-**Test.** `test_update_through_a_cache_keeps_other_appends`.
+**Cost.** A single writer must also use the plain URL for these modes.
+
+**Test.** `test_update_through_a_cache_is_refused`.

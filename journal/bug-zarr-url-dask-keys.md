@@ -7,7 +7,7 @@
 **Fix.** A wrapper adds a random token to a URL or mapper. A model, as a tester, found the same bug in `dask.array.from_zarr` and `Dataset.chunk`,
 which derive their keys from the pickled array. Each array's `StorePath` now gets a random token when the array is opened.
 
-**Limit.** Dask arrays of one open handle share their keys, as on any store.
+**Limit.** Dask arrays of one open handle [share their keys](bug-zarr-handle-keeps-dask-keys.md), as on any store.
 
 **Cost.** Two datasets of one URL share no tasks, also at a snapshot. The wrapper is installed with the first store of a plain URL, and needs a supported version of Zarr.
 

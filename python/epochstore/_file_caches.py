@@ -12,7 +12,7 @@ from fsspec import AbstractFileSystem
 from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
 from fsspec.utils import tokenize
 
-from epochstore._open_files import CachedFile, File
+from epochstore._open_files import CachedFile
 from epochstore.errors import InvalidArgumentError
 
 _VERSION_SEPARATOR = "@"
@@ -58,35 +58,35 @@ def _wrap_predicate(name: str, kinds: tuple[str, ...]) -> None:
     setattr(CachingFileSystem, name, check_kind)
 
 
-def _is_bypassed(cache: WholeFileCacheFileSystem, mode: str) -> bool:
-    """Return whether `mode` writes without truncating a file of this package."""
-    return "w" not in mode and any(flag in mode for flag in "xa+") and find_tree(cache)[0] is not None
+def _check_mode(cache: WholeFileCacheFileSystem, mode: str) -> None:
+    """Refuse modes "a" and "r+". fsspec applies them to the local copy, whose upload erases other writers' changes."""
+    if ("a" in mode or ("r" in mode and "+" in mode)) and find_tree(cache)[0] is not None:
+        raise InvalidArgumentError(
+            f"simplecache:: and filecache:: do not support mode={mode!r}; use the plain epochstore:// URL"
+        )
 
 
 def _wrap_exclusive_open(owner: type[WholeFileCacheFileSystem]) -> None:
-    """Make modes "x", "a" and "r+" bypass the cache. fsspec applies them to the local copy, whose upload overwrites."""
+    """Make mode "x" bypass the cache. fsspec creates only the local copy exclusively, and its upload overwrites."""
     original = owner._open
 
     def open_file(cache: WholeFileCacheFileSystem, path: str, mode: str = "rb", **options: Any) -> Any:
-        if not _is_bypassed(cache, mode):
+        _check_mode(cache, mode)
+        if "x" not in mode or find_tree(cache)[0] is None:
             return original(cache, path, mode, **options)
         if cache._intrans:
-            raise InvalidArgumentError(f"a transaction of an fsspec cache cannot open {path!r} with mode={mode!r}")
-        if cache.compression and "x" not in mode:
-            raise InvalidArgumentError(f"a cache with compression={cache.compression!r} does not support mode={mode!r}")
+            raise InvalidArgumentError(f"a transaction of an fsspec cache cannot create {path!r} with mode={mode!r}")
         file = cache.fs.open(cache._strip_protocol(path), mode)
-        local_copy = Path(cache.storage[-1], cache._mapper(cache._strip_protocol(path)))
-        local_copy.unlink(missing_ok=True)
-        if isinstance(file, File):
-            # A read may fetch another copy before the last write.
-            file._close_callback = functools.partial(local_copy.unlink, missing_ok=True)
+        # A local copy is that of a removed file.
+        Path(cache.storage[-1], cache._mapper(cache._strip_protocol(path))).unlink(missing_ok=True)
         return file
 
     owner._open = open_file
 
 
 def _open_many(cache: WholeFileCacheFileSystem, open_files: Any, **options: Any) -> Any:
-    if not _is_bypassed(cache, open_files.mode):
+    _check_mode(cache, open_files.mode)
+    if "x" not in open_files.mode or find_tree(cache)[0] is None:
         return _open_many_original(cache, open_files, **options)
     raise InvalidArgumentError(f"open_files through a cache does not support mode={open_files.mode!r}; use fsspec.open")
 

@@ -78,7 +78,6 @@ class File(io.RawIOBase):
     _has_unreported_writes = False
     # Whether a flush has raised a failure, and no write has returned since.
     _has_failed_flush = False
-    _close_callback: Callable[[], None] | None = None
 
     def __init__(
         self, file_system: FileSystem, path: str, mode: str, position: int = 0, inode_number: int | None = None
@@ -256,9 +255,6 @@ class File(io.RawIOBase):
                 super().close()
         finally:
             self._native_file = None
-            callback, self._close_callback = self._close_callback, None
-            if callback is not None:
-                callback()
 
     def __del__(self) -> None:
         # The inherited finalizer discards a failure. Python prints the exception of this one.

@@ -183,28 +183,44 @@ def test_exclusive_creation_through_a_cache_replaces_nothing(run: epochstore.Run
 
 
 @pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
-@pytest.mark.parametrize(("mode", "expected"), [("ab", b"ABC"), ("a+b", b"ABC"), ("a", b"ABC"), ("r+b", b"CB")])
-def test_update_through_a_cache_keeps_other_appends(
-    run: epochstore.Run, protocol: str, mode: str, expected: bytes
-) -> None:
+@pytest.mark.parametrize("mode", ["ab", "a+b", "a", "r+b", "rb+", "r+"])
+def test_update_through_a_cache_is_refused(run: epochstore.Run, protocol: str, mode: str) -> None:
+    def expect_refusal() -> Any:
+        return pytest.raises(epochstore.InvalidArgumentError, match="use the plain epochstore:// URL")
+
     tree = FileSystem(run)
     cache = fsspec.filesystem(protocol, fs=tree, skip_instance_cache=True)
     tree.pipe("log", b"A")
     assert cache.cat("log") == b"A"
     with tree.open("log", "ab") as file:
         file.write(b"B")
-    with cache.open("log", mode) as file:
-        cache.cat("log")
-        file.write(b"C" if "b" in mode else "C")
-    assert tree.cat("log") == cache.cat("log") == expected
-    with pytest.raises(epochstore.InvalidArgumentError), cache.transaction:
-        cache.open("log", mode)
-    with pytest.raises(epochstore.InvalidArgumentError):
-        fsspec.filesystem(protocol, fs=tree, compression="gzip", skip_instance_cache=True).open("log", mode)
-    files = fsspec.open_files([f"{protocol}::epochstore://{run.name}/log"], mode, epochstore={"pool": run.pool.path})
-    with pytest.raises(epochstore.InvalidArgumentError), files:
-        pass
-    assert tree.cat("log") == expected
+    for path in ["log", "missing"]:
+        url, options = f"{protocol}::epochstore://{run.name}/{path}", {"pool": run.pool.path}
+        with expect_refusal():
+            cache.open(path, mode)
+        with expect_refusal(), cache.transaction:
+            cache.open(path, mode)
+        with expect_refusal():
+            fsspec.filesystem(protocol, fs=tree, compression="gzip", skip_instance_cache=True).open(path, mode)
+        with expect_refusal(), fsspec.open(url, mode, epochstore=options):
+            pass
+        with expect_refusal(), fsspec.open_files([url], mode, epochstore=options):
+            pass
+    assert (tree.cat("log"), cache.cat("log")) == (b"AB", b"A")
+    assert not tree.exists("missing")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-fsspec-cached-read-undoes-write.md")
+def test_cached_read_keeps_an_open_write(run: epochstore.Run) -> None:
+    tree = FileSystem(run)
+    cache = fsspec.filesystem("filecache", fs=tree, skip_instance_cache=True)
+    tree.pipe("file", b"old")
+    with cache.open("file", "wb") as file:
+        file.write(b"new")
+        file.flush()
+        with cache.open("file") as reader:
+            reader.read()
+    assert tree.cat("file") == b"new"
 
 
 # Not strict: the result depends on the threads' scheduling.
