@@ -206,8 +206,10 @@ Models found these, as testers or by reading.
 - [deleted-container-as-missing-key](bug-deleted-container-as-missing-key.md): Python's mappings reported a deleted container as a missing key.
 - [deleted-data-fills-quota](bug-deleted-data-fills-quota.md): Deleted data filled a quota.
 - [deleted-new-incremental-array-loses-puts](bug-deleted-new-incremental-array-loses-puts.md): The deletion of a new incremental array lost puts.
+- [deleted-possible-base-refuses-repeated-step](bug-deleted-possible-base-refuses-repeated-step.md): A repeated step is refused because of a deleted possible base (open).
 - [deleted-restart-checkpoint](bug-deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [deleted-successor-as-parent](bug-deleted-successor-as-parent.md): A deleted successor was recorded as a checkpoint's parent.
+- [deleted-unknown-commit-is-skipped](bug-deleted-unknown-commit-is-skipped.md): A job skips a deleted checkpoint whose commit had an unknown outcome (open).
 - [denied-update-was-applied](bug-denied-update-was-applied.md): An applied update was reported as denied.
 - [directory-owner](bug-directory-owner.md): Servers used and erased directories that were not theirs.
 - [discarded-disk-blocks-start](bug-discarded-disk-blocks-start.md): A disk from after a restored backup blocked the pool's start.
@@ -280,6 +282,7 @@ Models found these, as testers or by reading.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.
 - [mount-core-signal](bug-mount-core-signal.md): SIGQUIT or SIGABRT left a mount's process unkillable.
 - [mount-deadlocks](bug-mount-deadlocks.md): The mount waited for itself.
+- [mount-exit-truncates-files](bug-mount-exit-truncates-files.md): An exiting mount refuses writes but still truncates files (open).
 - [mount-exit](bug-mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
 - [mount-exit-modification-time](bug-mount-exit-modification-time.md): Writes during a mount's exit kept the old modification time.
 - [mount-exit-short-count](bug-mount-exit-short-count.md): When a mount ends, a stored write can return a short count.
@@ -332,6 +335,7 @@ Models found these, as testers or by reading.
 - [pnetcdf-symbolic-binding](bug-pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
 - [pool-files-on-foreign-disk](bug-pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
 - [possible-base-counts-as-ancestor](bug-possible-base-counts-as-ancestor.md): One of several possible bases counted as an ancestor.
+- [possible-base-hides-plain-variable](bug-possible-base-hides-plain-variable.md): A repeated step ignores a possible base's non-incremental variable (open).
 - [postponed-snapshot-expiry](bug-postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
 - [provisional-record-on-full-disk](bug-provisional-record-on-full-disk.md): A full disk failed because its provisional-use record could not be replaced.
 - [punch-handle-check](bug-punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
@@ -405,6 +409,7 @@ Models found these, as testers or by reading.
 - [undetectable-conflicts](bug-undetectable-conflicts.md): Five wrong results that come from missing information (open).
 - [unfenced-aborted-attempt](bug-unfenced-aborted-attempt.md): An aborted attempt wrote into its successor.
 - [unfinished-writers](bug-unfinished-writers.md): A missing rank counted as finished.
+- [unknown-commit-after-restart-is-refused](bug-unknown-commit-after-restart-is-refused.md): A restarted job cannot continue from a first commit with an unknown outcome (open).
 - [unknown-commit-refuses-next-step](bug-unknown-commit-refuses-next-step.md): The step after a commit with an unknown outcome was refused.
 - [unlisted-credentials](bug-unlisted-credentials.md): Working credentials were not listed.
 - [unmonitored-disk](bug-unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
