@@ -282,10 +282,10 @@ Models found these, as testers or by reading.
 - [mount-call-identity](bug-mount-call-identity.md): The mount took a request for a part of another call.
 - [mount-core-signal](bug-mount-core-signal.md): SIGQUIT or SIGABRT left a mount's process unkillable.
 - [mount-deadlocks](bug-mount-deadlocks.md): The mount waited for itself.
-- [mount-exit-truncates-files](bug-mount-exit-truncates-files.md): An exiting mount refuses writes but still truncates files (open).
-- [mount-exit](bug-mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
 - [mount-exit-modification-time](bug-mount-exit-modification-time.md): Writes during a mount's exit kept the old modification time.
 - [mount-exit-short-count](bug-mount-exit-short-count.md): When a mount ends, a stored write can return a short count.
+- [mount-exit-truncates-files](bug-mount-exit-truncates-files.md): An exiting mount refuses writes but still truncates files (open).
+- [mount-exit](bug-mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
 - [mount-forced-unmount](bug-mount-forced-unmount.md): A forced unmount stored a part of a write twice.
 - [mount-handled-signals](bug-mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
 - [mount-interrupted-change](bug-mount-interrupted-change.md): A change took effect after `EINTR` (K20).
@@ -346,6 +346,7 @@ Models found these, as testers or by reading.
 - [python-type-conversions](bug-python-type-conversions.md): Four implicit conversions changed or refused values.
 - [python-writer-interrupts](bug-python-writer-interrupts.md): Ctrl-C let a checkpoint commit wrong values.
 - [quota-own-intents](bug-quota-own-intents.md): A quota counted a write against itself.
+- [rank-crash-after-refused-commit](bug-rank-crash-after-refused-commit.md): An MPI rank crashed once after a refused commit (open).
 - [read-existence-check](bug-read-existence-check.md): Reads took one validated epoch for an interval.
 - [rebuilt-arrays-stay-narrow](bug-rebuilt-arrays-stay-narrow.md): Arrays that a rebuild has narrowed are not widened (open).
 - [rebuilt-server-refuses-own-disk](bug-rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
