@@ -31,6 +31,7 @@ latest epoch of an idle group can be in another's range until the next snapshot,
 from a restart. The same holds for old disks that lack only unreported writes (`old_disks_lack_unreported_write`). A commit whose last
 request is repeated across the command is not verified. A reader that has verified its snapshot reads such old disks even after the deletion.
 A group cannot tell whether it lost writes, so it also refuses intact epochs (`lossless_recovery_refuses_history`).
+A snapshot that begins before all groups serve can propose such an epoch, and then fails; `take_snapshot` does not repeat that step.
 
 **Tests.** `an_accepted_loss_advances_the_restored_version_once`, `an_accepted_loss_makes_only_the_lost_epochs_unreadable`, and the cases
 `accepted_loss_reaches_connected_clients`, `accepted_loss_open_attempt_commits_holes`, `accepted_loss_open_reader_mixes_steps`,
