@@ -1,4 +1,4 @@
-"""Checks commits, contents, fencing and retention against the rules in docs/checkpoints.md."""
+"""Checks commits, contents, fencing and retention against the rules in docs/use/checkpoints.md."""
 
 from __future__ import annotations
 

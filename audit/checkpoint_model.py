@@ -1,4 +1,4 @@
-"""What the jobs did, and what the rules in docs/checkpoints.md then require and allow."""
+"""What the jobs did, and what the rules in docs/use/checkpoints.md then require and allow."""
 
 from __future__ import annotations
 

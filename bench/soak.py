@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Run the long-running scenarios of docs/aggregation.md on local pools, and print one JSON line per result.
+"""Run the long-running scenarios of docs/operations/aggregation.md on local pools, and print one JSON line per result.
 
 A failed operation or a wrong byte ends the run with an error. The figures are printed, not asserted.
 """

@@ -1,7 +1,6 @@
 """Helpers that the checkpoint cases share."""
 
 import contextlib
-import os
 import pickle
 import shlex
 import threading
@@ -10,7 +9,6 @@ from pathlib import Path
 
 from support import query_pkg_config, run_process
 
-IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 # Below the 5 s for which a commit waits for a worker (PY6).
 COMMIT_DELAY_SECONDS_MAX = 2
 

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from support import assert_true, query_pkg_config, run_process, wait_until
 
-IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 PROCESSES = multiprocessing.get_context("fork")
 FILE_WRITE, FILE_CREATE = 1, 2
 

@@ -13,8 +13,8 @@ from collections import Counter
 from pathlib import Path
 
 from load_support import LoadProcess
-from storage_support import IS_CONTROL, FaultyDisk, cut_power, move_target
-from support import LocalPool, run_process
+from storage_support import FaultyDisk, cut_power, move_target
+from support import IS_CONTROL, LocalPool, run_process
 
 RECORDER_SOURCE = r"""
 #define _GNU_SOURCE

@@ -11,8 +11,8 @@ import sys
 import time
 from pathlib import Path
 
-from core_support import kill_servers
 from load_support import LoadProcess, verify_loads
+from replica_support import kill_servers
 from support import LocalPool, assert_equal, assert_true, run_case, run_process
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[1] / "crates/cli/tests/fixtures"

@@ -1,4 +1,4 @@
-# Builds the MPI examples against an installed library: see docs/c-and-fortran.md.
+# Builds the MPI examples against an installed library: see docs/use/c-and-fortran.md.
 # To build elsewhere, run `make -f path/to/examples/Makefile` in the output directory.
 
 MPICC ?= mpicc

@@ -23,7 +23,7 @@ library. The price is that a suspended put can fail without any competing comman
 minute only when space is short. Rejected, unbuilt: a watchdog process beside the put, which dies with its host or batch job;
 and listing alone, which frees nothing.
 
-A put that is suspended for 5 s during [another host's](bug-suspended-put.md) put of its name still fails. The next put must
+A put that is suspended for 5 s during [another host's](bugs/objects/suspended-put.md) put of its name still fails. The next put must
 reclaim a killed one, and a suspended host is indistinguishable from a dead one. Reporting the reclaimed put as overwritten instead
 would print an epoch at which its contents never existed.
 
@@ -33,4 +33,4 @@ upper 64 bits of the object id. A read that finds its object deleted, or whose e
 entry, resolves the name at that position and follows it if those bits match. Other reads send no further request. An
 array that was deleted and created again does not match, and writes never follow.
 
-**Rollbacks** are in [bug-rollback-restores-staging.md](bug-rollback-restores-staging.md).
+**Rollbacks** are in [bug-rollback-restores-staging.md](bugs/objects/rollback-restores-staging.md).

@@ -1,6 +1,6 @@
 # Fortran array arguments
 
-[bug-fortran-descriptors.md](bug-fortran-descriptors.md) replaces the design below.
+[bug-fortran-descriptors.md](bugs/native/fortran-descriptors.md) replaces the design below.
 
 ## The problem
 

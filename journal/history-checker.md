@@ -89,7 +89,7 @@ The longest call of any client under the load of `epochstore check`, in seconds,
 | hung disk (one run, at a load average of 100 to 220) | | up to 3.32 | up to 3.32 | 8 |
 
 The calls include snapshots, which use the pool service. After the crash of a leader whose group has a million extents, a
-single client's longest write took 13 to 21 ms in three runs. [protocol.md](../docs/protocol.md#limits) names the failovers that
+single client's longest write took 13 to 21 ms in three runs. [protocol.md](../docs/internals/protocol.md#limits) names the failovers that
 take longer with a large index.
 
 The death of the pool service's leader missed 0.5 s in two of five runs, so two

@@ -64,7 +64,7 @@ matches `meta skgid`, in a network namespace that the recorder creates for itsel
 | A trace with CR line ends replayed nothing, and succeeded. | It was one header with further columns. | It is refused. The other 62 variants of a small trace were read correctly, or refused with the line and cause. |
 | P6 was reported once: a commit took 4.9 s, and ended 0.7 s after a stopped reader resumed. | Judged to be the host: single writes took up to 2.9 s then, a commit 12 s earlier took 4.5 s with nobody stopped, and the reader had no call in progress. | None. The limit stays at 4 s, so this check needs a host that is not overloaded. |
 
-Installing with `cargo install --git` and `pip install git+...`, the README's commands, the examples of `docs/python.md`
+Installing with `cargo install --git` and `pip install git+...`, the README's commands, the examples of `docs/use/python.md`
 that need no extra, and about 70 mostly invalid commands and calls showed nothing else. Arguments of a wrong Python type
 can raise `TypeError`, which is not an `epochstore.Error`.
 
@@ -182,7 +182,7 @@ the servers) and `epochstore check` with seeds 901 and 902 (109,196 operations) 
 ## Rollback, commit rules and streams
 
 The runs above found no wrong byte, yet ordinary programs lost checkpoints. The audit had one kind of failed rank, slabs of
-three variables, random steps with explicit bases, and no rollback. [guarantees.md](../docs/guarantees.md) lists what it
+three variables, random steps with explicit bases, and no rollback. [guarantees.md](../docs/use/guarantees.md) lists what it
 checks now. The author of this extension wrote none of the product, but read parts of `crates/dataset`.
 
 | question | chosen | rejected, and why |

@@ -1,6 +1,6 @@
 # Readers divide the deferred index
 
-[bug-index-shard-claims.md](bug-index-shard-claims.md) replaces the claims below.
+[bug-index-shard-claims.md](bugs/checkpoints/index-shard-claims.md) replaces the claims below.
 
 ## Problem
 
@@ -20,7 +20,7 @@ The index transposes 128 million boxes from "rank to boxes" to "box to rank". On
 | readers, on demand, with expiring claims | Chosen. An analyst builds one shard, and a restart builds all at once. |
 
 A claim is a delay, not a lock: it expires 1.5 s after its last renewal, and any reader can build any shard. This is still weaker
-than "no client waits for another", and [guarantees.md](../docs/guarantees.md) says so.
+than "no client waits for another", and [guarantees.md](../docs/use/guarantees.md) says so.
 
 Shards of consecutive variables would build a shared decomposition once per shard. The commit therefore reads the spills of about
 32 streams, and keeps variables together that have equal footprints there. The builder finds the exact classes.

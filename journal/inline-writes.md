@@ -23,7 +23,7 @@ The stored formats gain one appended mutation, one appended origin of a stripe, 
 
 Index memory and log space are bounded, but reaching either bound refuses writes. Inline stripes must not cause that: 20 MB of 4 KiB
 writes would fill the log of a pool that has room for their fragments. A rate limit in the client cannot prevent it with 40,000
-clients. So a leader refuses them far below both bounds (`docs/limits.md`), and the client stores fragments under the same commit id.
+clients. So a leader refuses them far below both bounds (`docs/operations/limits.md`), and the client stores fragments under the same commit id.
 
 The waste budget of aggregation would have left about 3% of a container inline for good, which then fills that bound. Inline stripes
 are therefore rewritten whatever the budget.

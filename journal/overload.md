@@ -21,7 +21,7 @@ The *load factor* is the connection count divided by 128, from 1 to 8, and trave
 
 ## Runs
 
-One run each, on different machines, with the job of [docs/scaling.md](../docs/scaling.md). The runs differ too much to
+One run each, on different machines, with the job of [docs/operations/scaling.md](../docs/operations/scaling.md). The runs differ too much to
 time a single change.
 
 | added | result |

@@ -1,6 +1,6 @@
 # Single-machine measurements of the second release
 
-These figures describe the second release. [docs/performance.md](../docs/performance.md) has the current ones.
+These figures describe the second release. [docs/operations/performance.md](../docs/operations/performance.md) has the current ones.
 
 ## Method
 

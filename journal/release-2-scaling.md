@@ -113,7 +113,7 @@ violation.
 
 | fault | load | result |
 |---|---|---|
-| rolling restart of all servers, as in [operations.md](../docs/operations.md) | 20 replays from 10 machines, and a checked history | no client error |
+| rolling restart of all servers, as in [operations.md](../docs/operations/operations.md) | 20 replays from 10 machines, and a checked history | no client error |
 | partitions of 8 to 10 s: two servers cut off, one-way in each direction, two halves, one server from three | 3 checked histories | the longest call took 10.4 s |
 | clocks of 8 servers and 2 clients stepped by an hour, half forward and half back | the same histories, and the next ones | no effect seen |
 | power loss on all servers, which restart one by one over 60 s | 3 checked histories | no acknowledged write lost |

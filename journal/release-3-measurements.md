@@ -1,7 +1,7 @@
 # Measurements of the third release
 
 These figures describe the third release, and [rank-measurements.md](rank-measurements.md) compares them with their targets.
-[docs/performance.md](../docs/performance.md) has the current ones.
+[docs/operations/performance.md](../docs/operations/performance.md) has the current ones.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # The fourth release's targets against measurements
 
-`fbaf202` (old) and `8a3a929` (new) ran alternately in three rounds; [docs/performance.md](../docs/performance.md) has the method.
+`fbaf202` (old) and `8a3a929` (new) ran alternately in three rounds; [docs/operations/performance.md](../docs/operations/performance.md) has the method.
 Cells list every run in order. No run failed. Two later changes to the windows of grants, `e08c331` and `54d0e9a`, are not included.
 
 - The virtual CPUs waited 57, 54 and 2 s in the old commit's rounds, and 76, 71 and 11 s in the new one's.

@@ -39,7 +39,7 @@ older handle undid an acknowledged append. The write runs in a task of its own, 
 | Wrap Zarr's methods: reload, write conditionally, repeat | **Chosen.** The others were rejected without being built. |
 
 `resize` is refused for a stale shape, because xarray appends by resizing to the old length plus the new.
-[Transactions](bug-zarr-multi-key-updates.md) commit the documents and chunks of one operation together.
+[Transactions](bugs/zarr/zarr-multi-key-updates.md) commit the documents and chunks of one operation together.
 
 The same loss had two more paths: the creation of a node, and a write that covers an edge chunk up to the handle's old shape,
 which Zarr treats as a whole chunk. Both are conditional now. Wrappers of `StorePath` and context variables have replaced

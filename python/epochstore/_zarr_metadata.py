@@ -2,7 +2,7 @@
 
 Zarr writes a node's whole metadata from the handle's own copy, which would undo what other handles have stored since.
 The wrappers here apply the change to a newly loaded copy, in a transaction, and repeat both after a conflict. They
-change nothing for other stores. See journal/zarr-conditional-writes.md and journal/bug-zarr-multi-key-updates.md.
+change nothing for other stores. See journal/zarr-conditional-writes.md and journal/bugs/zarr/zarr-multi-key-updates.md.
 """
 
 from __future__ import annotations
@@ -67,7 +67,7 @@ Node: TypeAlias = "AsyncArray[Any] | AsyncGroup"
 
 # After this many conflicts an append stores its marker first, so that shorter updates cannot starve it.
 _OPTIMISTIC_ATTEMPT_COUNT = 2
-# A full pool admits the new shape in a commit that deletes this many chunks. See docs/limits.md.
+# A full pool admits the new shape in a commit that deletes this many chunks. See docs/operations/limits.md.
 _BULK_REMOVAL_CHUNK_COUNT = 80
 _ATTRIBUTES_EPOCH_ATTRIBUTE = "_epochstore_attributes_epoch"
 _SHAPE_EPOCH_ATTRIBUTE = "_epochstore_shape_epoch"

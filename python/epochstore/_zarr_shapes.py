@@ -2,7 +2,7 @@
 
 An append or a resize takes effect with the commit of the shape. A large append stores elements before that commit, and
 a shrink clears elements after it. Meanwhile a marker records the outer shape that contains them. Whoever changes the
-shape next clears what the marker covers. See journal/bug-zarr-multi-key-updates.md.
+shape next clears what the marker covers. See journal/bugs/zarr/zarr-multi-key-updates.md.
 """
 
 from __future__ import annotations

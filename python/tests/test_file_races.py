@@ -210,7 +210,7 @@ def test_update_through_a_cache_is_refused(run: epochstore.Run, protocol: str, m
     assert not tree.exists("missing")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-fsspec-cached-read-undoes-write.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fsspec/fsspec-cached-read-undoes-write.md")
 def test_cached_read_keeps_an_open_write(run: epochstore.Run) -> None:
     tree = FileSystem(run)
     cache = fsspec.filesystem("filecache", fs=tree, skip_instance_cache=True)
@@ -224,7 +224,7 @@ def test_cached_read_keeps_an_open_write(run: epochstore.Run) -> None:
 
 
 # Not strict: the result depends on the threads' scheduling.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bug-fsspec-shared-text-file.md")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/fsspec/fsspec-shared-text-file.md")
 def test_threads_read_each_cached_text_line_once(run: epochstore.Run) -> None:
     tree, expected = FileSystem(run), [f"{index:05}\n" for index in range(20_000)]
     tree.pipe_file("file", "".join(expected).encode())

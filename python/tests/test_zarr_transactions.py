@@ -229,7 +229,7 @@ def test_paused_consolidation_keeps_a_later_one(store: ZarrStore, zarr_format: i
     assert zarr.open_consolidated(store)["a"].shape == (3,)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-zarr-starved-consolidation.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-starved-consolidation.md")
 def test_consolidation_beyond_the_history_window_finishes(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
     async def append_and_save(*arguments: Any, **options: Any) -> None:
         # The first pass is the one at an epoch.
@@ -447,7 +447,7 @@ def test_dask_append_renews_its_markers(store: ZarrStore, monkeypatch: pytest.Mo
 
 
 # Not strict: a renewal that the host delays for the whole timeout lets the resize proceed.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bug-xarray-paused-dask-worker.md")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/xarray/xarray-paused-dask-worker.md")
 def test_paused_dask_task_does_not_delay_a_resize(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
     def wait_for_resize(block: Any) -> None:
         thread.start()
@@ -582,7 +582,9 @@ def test_computed_dask_append_stays_aligned_with_a_later_variable(
     assert xarray.open_zarr(store).drop_vars("b").equals(build_records([1, 2][:expected_length]))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-xarray-revert-misaligned-variables.md")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/xarray/xarray-revert-misaligned-variables.md"
+)
 def test_dask_append_detects_a_variable_added_after_its_check(
     store: ZarrStore, monkeypatch: pytest.MonkeyPatch
 ) -> None:

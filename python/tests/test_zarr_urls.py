@@ -316,7 +316,7 @@ def test_reopened_array_has_its_own_dask_keys(run: epochstore.Run, is_url: bool,
     assert (open_array() - old).compute().tolist() == [1]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-zarr-handle-keeps-dask-keys.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-handle-keeps-dask-keys.md")
 def test_written_handle_has_new_dask_keys(run: epochstore.Run) -> None:
     array = open_group(run).create_array("a", shape=(1,), dtype="i4")
     array[:] = 1

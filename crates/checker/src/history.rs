@@ -157,7 +157,7 @@ impl Fault {
     }
 }
 
-/// A promise of `docs/guarantees.md`.
+/// A promise of `docs/use/guarantees.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// Acknowledged writes and snapshots survive the failures.

@@ -1,4 +1,4 @@
-//! Checks the promises of `docs/guarantees.md` on real processes.
+//! Checks the promises of `docs/use/guarantees.md` on real processes.
 //!
 //! Client processes issue overlapping operations and record each one's start, end and result, while a seeded schedule
 //! injects faults. Afterwards every snapshot is read and the fragments are audited. [`verify_history`] is a pure

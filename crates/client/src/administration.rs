@@ -51,7 +51,7 @@ impl Pool {
     }
 
     /// Restarts a pool service that has lost a majority of its voters, from the longest surviving log. `pool_file` needs
-    /// the server key, and every server that `lost_servers` does not name must answer. `docs/operations.md` has the risks.
+    /// the server key, and every server that `lost_servers` does not name must answer. `docs/operations/operations.md` has the risks.
     pub async fn recover_service(pool_file: &PoolFile, lost_servers: Vec<String>) -> Result<()> {
         Self::request_recovery(pool_file, lost_servers, false).await
     }

@@ -1,4 +1,4 @@
-//! The stored form of a checkpoint. `docs/checkpoint-format.md` describes it.
+//! The stored form of a checkpoint. `docs/internals/checkpoint-format.md` describes it.
 //!
 //! Between two flushes a rank writes one stream: its pieces, then its [`PieceTable`]. The flush ends with its [`Schema`]
 //! and a [`FlushRecord`]. The commit merges those records into a [`Manifest`], which leads a reader to the streams that

@@ -1,5 +1,5 @@
 ! The Fortran 2018 interface of epochstore. Compile this file with the application, and `use epochstore`.
-! docs/c-and-fortran.md is the manual.
+! docs/use/c-and-fortran.md is the manual.
 !
 ! Indexes start at 1 and the fastest dimension comes first, so t(x,y,z) is (z,y,x) in C and Python. Every subroutine
 ! has an optional `status`. Without it, an error prints its message and stops the program.

@@ -1,7 +1,7 @@
 ! The template of the procedures for whole `character(:)` variables, which reveal that they are allocatable or pointers.
 !
 ! gfortran accepts them beside those of epochstore_specifics.inc only because no argument but `checkpoint` is a scalar,
-! or has both an assumed type and an assumed rank. See journal/bug-fortran-descriptors.md.
+! or has both an assumed type and an assumed rank. See journal/bugs/native/fortran-descriptors.md.
 
 #define ACTUAL_ATTRIBUTE JOIN_NAMES(TEXT_ATTRIBUTE,attribute)
 #define SPECIFIC(generic) JOIN_NAMES(JOIN_NAMES(generic,deferred),TEXT_ATTRIBUTE)

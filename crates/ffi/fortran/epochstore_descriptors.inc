@@ -1,7 +1,7 @@
 ! Finds and copies the elements of an array by the descriptor that gfortran passes.
 !
 ! Only a pointer's addresses depend on `span`, which `a = reshape(...)` leaves uninitialized. The code that gfortran
-! generates for `select rank` and for bind(c) arguments always uses it. See journal/bug-fortran-descriptors.md.
+! generates for `select rank` and for bind(c) arguments always uses it. See journal/bugs/native/fortran-descriptors.md.
 
 module epochstore_descriptors
   use, intrinsic :: iso_c_binding

@@ -2,7 +2,7 @@
 ! interfaces, and otherwise their definitions.
 !
 ! `values` has a rank and attributes only in the interface, so the definition receives the caller's descriptor
-! unchanged. See journal/bug-fortran-descriptors.md.
+! unchanged. See journal/bugs/native/fortran-descriptors.md.
 
 #if defined(IS_INTERFACE) || RANK_NUMBER == 0
 #define VALUES_SHAPE RANK_SHAPE

@@ -1,4 +1,4 @@
-// The C interface of epochstore: checkpoints of named, typed variables. docs/c-and-fortran.md is the manual.
+// The C interface of epochstore: checkpoints of named, typed variables. docs/use/c-and-fortran.md is the manual.
 // Generated from crates/ffi/src. To update it, run: UPDATE_HEADER=1 cargo test -p epochstore-ffi
 //
 // - A function returns EPOCHSTORE_OK or an error code, and epochstore_get_error_message() has the details.

@@ -1,4 +1,4 @@
-// The C interface of epochstore's directories and files. docs/files.md is the manual.
+// The C interface of epochstore's directories and files. docs/use/files.md is the manual.
 // Generated from crates/ffi/src/files.rs. To update it, run: UPDATE_HEADER=1 cargo test -p epochstore-ffi
 //
 // - The rules, error codes and epochstore_close() of epochstore.h apply. A file system may be closed before its files.

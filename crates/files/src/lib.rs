@@ -1,4 +1,4 @@
-//! Directories and files in a container. `docs/files.md` is the manual, and `journal/files.md` explains the design.
+//! Directories and files in a container. `docs/use/files.md` is the manual, and `journal/files.md` explains the design.
 //!
 //! Every change of the tree is one conditional commit, so it needs no lock and no recovery. A file's bytes are a byte
 //! array that any number of processes write at once.

@@ -2,7 +2,7 @@
 //!
 //! [`GroupHost`] runs the groups of one target. It has no I/O, clock or randomness of its own: a driver passes it
 //! [`Event`]s and executes its [`Action`]s, so that the same code runs in the server and in a simulator.
-//! `docs/protocol.md` gives the protocol and its safety argument.
+//! `docs/internals/protocol.md` gives the protocol and its safety argument.
 //!
 //! | module | job |
 //! |---|---|

@@ -1,4 +1,4 @@
-//! Serves an [`epochstore_files::FileSystem`] through FUSE. `docs/files.md` is the manual.
+//! Serves an [`epochstore_files::FileSystem`] through FUSE. `docs/use/files.md` is the manual.
 
 mod backing_files;
 mod blocking_calls;

@@ -3,7 +3,7 @@
 //! A column stores a code of a fixed bit width per row, so a cell is read without decoding any other. The code is the
 //! value's distance from the column's minimum, or its index among the distinct values if that takes less space.
 //!
-//! This is a stored format; see `docs/disk-format.md`. `journal/index-size.md` compares it with other encodings.
+//! This is a stored format; see `docs/internals/disk-format.md`. `journal/index-size.md` compares it with other encodings.
 
 use std::cmp::Ordering;
 

@@ -27,7 +27,7 @@ impl fmt::Display for Resource {
     }
 }
 
-/// How much of a resource is in use. `docs/limits.md` lists the commits that each level admits.
+/// How much of a resource is in use. `docs/operations/limits.md` lists the commits that each level admits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum UsageLevel {
     /// Below the limit.

@@ -1,6 +1,6 @@
 //! Sizes at which code changes its method or format, and the seeded tiny values with which small tests cross them.
 //!
-//! Without debug assertions a threshold is a constant, and nothing here has an effect. See `docs/thresholds.md`.
+//! Without debug assertions a threshold is a constant, and nothing here has an effect. See `docs/internals/thresholds.md`.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

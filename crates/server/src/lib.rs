@@ -1,6 +1,6 @@
 //! The epochstore server: sockets, disks and timers around the protocol state machines.
 //!
-//! `docs/threads.md` describes its threads and locks.
+//! `docs/internals/threads.md` describes its threads and locks.
 
 #[cfg(target_env = "gnu")]
 mod allocator;

@@ -3,7 +3,7 @@
 //! [`Cluster`] connects group hosts and the pool service's state machine through in-memory disks and a network on a
 //! virtual clock. Directed protocol tests use it alone. `run_scenario` adds the production clients and background work,
 //! injects faults, checks the invariants throughout, then stops the faults and requires convergence.
-//! `docs/simulator.md` says what is production code and what is a model.
+//! `docs/internals/simulator.md` says what is production code and what is a model.
 
 mod cluster;
 #[cfg(feature = "scenarios")]

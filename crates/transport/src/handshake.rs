@@ -317,7 +317,7 @@ mod tests {
         }
     }
 
-    /// An expected failure: see the README's known issues.
+    /// An expected failure: see docs/known-issues.md.
     #[tokio::test]
     #[should_panic(expected = "the client accepted a server without the pool's signing key")]
     async fn pool_file_without_public_key_detects_impersonation() {

@@ -5,7 +5,7 @@
 //! address, and every request then passes [`authorize`].
 //!
 //! Each connection is one task. It moves many frames per system call, never copies a payload that it sends, and owns
-//! no buffer while it is idle. See `journal/transport.md` for measurements and `docs/security.md` for the threat model.
+//! no buffer while it is idle. See `journal/transport.md` for measurements and `docs/operations/security.md` for the threat model.
 
 mod authorization;
 mod budget;

@@ -1,4 +1,4 @@
-//! A job that exhausts one resource from a container of its own, and checks what `docs/limits.md` promises then.
+//! A job that exhausts one resource from a container of its own, and checks what `docs/operations/limits.md` promises then.
 
 use std::time::{Duration, Instant};
 

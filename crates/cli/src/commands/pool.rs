@@ -68,7 +68,7 @@ pub enum Command {
     Scrub,
     /// Restart a pool after most voters, or most index replicas of a group, have lost state for good
     ///
-    /// It needs --pool server-key.toml. It is refused if a server shows that changes would be lost; see docs/operations.md.
+    /// It needs --pool server-key.toml. It is refused if a server shows that changes would be lost; see docs/operations/operations.md.
     Recover {
         /// Servers that will never return with their data. All others must be running
         #[arg(long = "lost", value_name = "HOST[:PORT]", value_delimiter = ',')]

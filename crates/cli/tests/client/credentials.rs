@@ -187,7 +187,7 @@ async fn credential_of_a_lost_container_does_not_reach_a_new_one_with_its_id() {
     }
 }
 
-/// An expected failure: see the README's known issues. As after a restore, the credential predates the container with its id.
+/// An expected failure: see docs/known-issues.md. As after a restore, the credential predates the container with its id.
 #[tokio::test]
 #[should_panic(expected = "a credential without a container nonce opened a later container")]
 async fn derived_credential_does_not_reach_a_later_container() {
@@ -203,7 +203,7 @@ async fn derived_credential_does_not_reach_a_later_container() {
     assert!(result.is_err(), "a credential without a container nonce opened a later container");
 }
 
-/// An expected failure: see the README's known issues.
+/// An expected failure: see docs/known-issues.md.
 #[tokio::test]
 #[should_panic(expected = "a read-only credential moved the epochs of another container")]
 async fn reader_does_not_move_epochs_of_another_container() {

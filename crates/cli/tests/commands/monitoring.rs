@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use crate::support::{Shell, start_cluster, wait_until};
 
 const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
-const OPERATIONS_PAGE: &str = include_str!("../../../../docs/operations.md");
+const OPERATIONS_PAGE: &str = include_str!("../../../../docs/operations/operations.md");
 const DATA_BYTES: usize = 1 << 20;
 const METRIC_PREFIX: &str = "epochstore_";
 
@@ -50,7 +50,7 @@ fn metrics_are_valid_documented_and_cover_the_alert_rules() {
         assert!(names.contains(&name), "the alert rules use {name}, which is not in {names:?}");
     }
     for name in names {
-        assert!(OPERATIONS_PAGE.contains(&format!("`{name}`")), "docs/operations.md does not list {name}");
+        assert!(OPERATIONS_PAGE.contains(&format!("`{name}`")), "docs/operations/operations.md does not list {name}");
     }
     scrapes.iter().for_each(|text| check_with_promtool("metrics", text));
     check_with_promtool("rules", ALERT_RULES);

@@ -1,4 +1,4 @@
-//! Runs workloads with tiny thresholds in the client and in real servers. See `docs/thresholds.md`.
+//! Runs workloads with tiny thresholds in the client and in real servers. See `docs/internals/thresholds.md`.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

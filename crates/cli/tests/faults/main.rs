@@ -1,4 +1,4 @@
-//! Failures under load, on real processes. `docs/guarantees.md` maps these tests to the promises.
+//! Failures under load, on real processes. `docs/use/guarantees.md` maps these tests to the promises.
 
 mod check_command;
 mod checkpoint;

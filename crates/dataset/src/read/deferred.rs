@@ -1,7 +1,7 @@
 //! Lets the readers of a checkpoint divide the work of building its deferred directories.
 //!
 //! A reader builds a shard when it first needs it, and stores it in the run's latest state, as a cache that the next
-//! commit removes. All builds of a shard are equivalent, so no reader waits for another. `journal/bug-index-shard-claims.md`
+//! commit removes. All builds of a shard are equivalent, so no reader waits for another. `journal/bugs/checkpoints/index-shard-claims.md`
 //! has the costs.
 
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,4 +1,4 @@
-//! Exhausts resources, and checks what `docs/limits.md` promises then.
+//! Exhausts resources, and checks what `docs/operations/limits.md` promises then.
 
 use std::rc::Rc;
 use std::time::Duration;

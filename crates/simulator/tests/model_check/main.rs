@@ -1,4 +1,4 @@
-//! Exhaustive checks of small abstract models of the protocols in `docs/protocol.md` and `docs/checkpoints.md`.
+//! Exhaustive checks of small abstract models of the protocols in `docs/internals/protocol.md` and `docs/use/checkpoints.md`.
 //!
 //! The models check the design, and the simulator checks the code. Each rule of a model can be removed, and a test
 //! shows that the checker then finds a counterexample.

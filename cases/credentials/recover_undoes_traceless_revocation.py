@@ -1,0 +1,47 @@
+"""`pool recover` must not silently restore a revoked credential, also if no remaining server has a trace of the revocation.
+
+Three of five servers lose their disks, and the other two get disks from before the revocation. A refusal is accepted.
+In the control those two keep their current disks.
+Promises: SE5, OP14. Kind: more than two failures, which the command exists for.
+"""
+
+import shutil
+
+from recovery_support import run_recovery
+from replica_support import restore_disk, save_disk, start_server
+from support import IS_CONTROL, LocalPool, assert_true, describe_process, run_case, wait_until
+
+
+def check_behaviour(pool: LocalPool) -> str:
+    pool.run_command("container", "create", "run")
+    credential_path = pool.create_credential("run")
+    pool.stop_servers()
+    for index in (0, 1):
+        save_disk(pool, index)
+    pool.start_servers()
+    pool.run_command("credential", "revoke", credential_path)
+    pool.stop_servers()
+    for index, directory in enumerate(pool.list_data_directories()):
+        if index >= 2:
+            shutil.rmtree(directory)
+        elif not IS_CONTROL:
+            restore_disk(pool, index)
+        start_server(pool, index)
+
+    results = []
+
+    def try_recovery() -> bool:
+        """The command fails until all servers listen."""
+        results.append(run_recovery(pool))
+        return results[-1].returncode == 0 or "--accept-loss" in results[-1].stderr
+
+    assert_true(wait_until(try_recovery, 30), f"`pool recover` has {describe_process(results[-1])}")
+    if results[-1].returncode != 0:
+        return f"`pool recover` reports the loss with {describe_process(results[-1])}"
+    listing = pool.run_command("credential", "list").stdout
+    assert_true("revoked" in listing, f"`pool recover` succeeded, and no credential is revoked: {listing}")
+    return "the credential is still revoked after the recovery"
+
+
+if __name__ == "__main__":
+    run_case(check_behaviour, server_count=5, cluster_arguments=("--groups", 1))

@@ -1,0 +1,42 @@
+"""A process with CAP_DAC_READ_SEARCH, such as a backup service, reads a file whose mode has been changed (FS12).
+
+The mount has `--allow-other` and its own PID namespace. c6b619c permits the read.
+Control: the mount shares the program's PID namespace. Kind: plain use. The case needs root.
+"""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+from support import IS_CONTROL, assert_equal, assert_true, run_case, run_process, wait_until
+
+
+@contextlib.contextmanager
+def mount_without_tracing(*arguments):
+    directory = Path("first").absolute()
+    directory.mkdir()
+    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
+    process = subprocess.Popen([*prefix, "epochstore", "mount", "run", directory, *arguments])
+    try:
+        assert_true(wait_until(directory.is_mount, timeout_seconds=30), "unexpected failure of the mount")
+        yield directory
+    finally:
+        run_process("fusermount3", "-u", "-z", directory)
+        process.kill()
+
+
+def check_behaviour(pool):
+    pool.run_command("container", "create", "run")
+    with mount_without_tracing("--allow-other") as first:
+        (first / "file").write_text("data")
+        (first / "file").chmod(0o600)
+        capabilities = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+        result = run_process(
+            "setpriv", "--reuid=1234", "--regid=1234", "--clear-groups", *capabilities, "cat", first / "file"
+        )
+    assert_equal(result.stdout or result.stderr.rpartition(": ")[2], "data", "output of cat")
+    return "the file is readable"
+
+
+if __name__ == "__main__":
+    run_case(check_behaviour)

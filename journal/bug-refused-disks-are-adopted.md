@@ -1,12 +1,0 @@
-# Two servers adopt each other's disks after refusing them (open)
-
-**Found by** a model, as a tester of [an earlier fix](bug-pool-files-on-foreign-disk.md). Disks were exchanged at the upgrade from 0.4.0, and the servers were restarted
-automatically. After the disks' return, both refused their own. The data stayed readable.
-
-**Causes.** `verify_fragments` ends at the first refusal, so a second foreign disk gets no record of one, and is adopted after the rebuild. With one disk each, both
-servers stay up in `wait_for_stable_servers`, and each takes the other's uptime as proof.
-
-**Considered, not tried.** Recording a refusal on all unverified disks would also keep the server's own unverified, and without a verified disk new data goes to
-the foreign one. The second cause needs a new field in the servers' reports, or an operator's confirmation.
-
-**Test.** The expected failure `refused_disks_are_adopted`. `MOVED_DISK_COUNT=1` selects the second cause.

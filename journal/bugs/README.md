@@ -1,0 +1,352 @@
+# Bugs
+
+One entry per bug: its cause, the fixes tried, and its tests. Models found these, as testers or by reading.
+
+## checkpoints
+
+- [abort-starved-by-rollbacks](checkpoints/abort-starved-by-rollbacks.md): Repeated rollbacks kept an abort from returning.
+- [attempt-deletion-destroys-next-array](checkpoints/attempt-deletion-destroys-next-array.md): The deletion of an attempt removed the next attempt's arrays.
+- [checkpoint-retains-next-attempt](checkpoints/checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
+- [conditional-checkpoint-changes](checkpoints/conditional-checkpoint-changes.md): Pins, deletions and retention acted on an old listing.
+- [coverage-comparison](checkpoints/coverage-comparison.md): A commit was compared with the wrong checkpoints.
+- [deleted-attempt-commits](checkpoints/deleted-attempt-commits.md): An attempt committed after its deletion.
+- [early-fence](checkpoints/early-fence.md): An early expiry fence made unapplied commits ambiguous.
+- [index-shard-claims](checkpoints/index-shard-claims.md): A reader waited for a paused reader.
+- [overwritten-strings](checkpoints/overwritten-strings.md): Overwritten strings were kept.
+- [own-commit-stops-next-attempt](checkpoints/own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
+- [paused-owner](checkpoints/paused-owner.md): A paused owner blocked lookups of variables.
+- [paused-takeover](checkpoints/paused-takeover.md): A job that is paused in `begin_checkpoint` can delay other clients for 8 s (open).
+- [refused-define](checkpoints/refused-define.md): A refused define had effects.
+- [repeated-slab](checkpoints/repeated-slab.md): A get left elements unread after a repeated put.
+- [resumed-retention](checkpoints/resumed-retention.md): Resumed retention deleted the last checkpoint.
+- [unavailable-beginning](checkpoints/unavailable-beginning.md): A beginning that reported no change had fenced the running job.
+- [unfenced-aborted-attempt](checkpoints/unfenced-aborted-attempt.md): An aborted attempt wrote into its successor.
+- [unfinished-writers](checkpoints/unfinished-writers.md): A missing rank counted as finished.
+- [unstarted-worker](checkpoints/unstarted-worker.md): A worker that dies before its first call is not detected (open).
+- [writer-count-of-processes](checkpoints/writer-count-of-processes.md): The writer count took one process for two, or for none.
+
+## files
+
+- [cancelled-write-keeps-time](files/cancelled-write-keeps-time.md): A cancelled write changed a file without its modification time.
+- [concurrent-renames](files/concurrent-renames.md): Concurrent renames to one name blocked each other.
+- [failed-write-modification-time](files/failed-write-modification-time.md): Writes before a failed one do not advance the modification time (partly open).
+- [file-reservation-after-rollback](files/file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
+- [interrupted-write-keeps-time](files/interrupted-write-keeps-time.md): An interrupted large write changed a file without its modification time.
+- [map-during-file-move](files/map-during-file-move.md): A start could prefer the pool service's old directory.
+- [modification-time-order](files/modification-time-order.md): Modification times did not follow the order of commits.
+- [modification-times](files/modification-times.md): Modification times were replaced.
+- [opposite-renames](files/opposite-renames.md): Opposite renames of piped files timed out.
+- [rename-and-queued-writes](files/rename-and-queued-writes.md): A rename skipped queued writes, or hid their failure.
+- [repeated-truncations](files/repeated-truncations.md): Many truncations in one batch took quadratic time.
+- [sequential-file-writes](files/sequential-file-writes.md): Sequential writes left holes.
+- [stale-file-reads](files/stale-file-reads.md): File reads missed acknowledged writes.
+
+## fsspec
+
+- [fsspec-block-cache-update](fsspec/fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
+- [fsspec-cached-append](fsspec/fsspec-cached-append.md): Modes `a` and `r+` through an fsspec cache erased other writers' appends.
+- [fsspec-cached-exclusive-creation](fsspec/fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
+- [fsspec-cached-read-undoes-write](fsspec/fsspec-cached-read-undoes-write.md): A read through `filecache::` undoes an open write (open).
+- [fsspec-compressed-close](fsspec/fsspec-compressed-close.md): Closing a compressed file of `fsspec.open(...).open()` hides a failed write (open).
+- [fsspec-identity-by-name](fsspec/fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
+- [fsspec-interrupted-close](fsspec/fsspec-interrupted-close.md): After Ctrl-C in an outage, closing an fsspec file waits for timeouts (open).
+- [fsspec-lost-writes](fsspec/fsspec-lost-writes.md): fsspec files lost queued writes.
+- [fsspec-partial-files](fsspec/fsspec-partial-files.md): fsspec showed files before they were complete.
+- [fsspec-path-lists](fsspec/fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.
+- [fsspec-shared-text-file](fsspec/fsspec-shared-text-file.md): Threads that shared an fsspec text file lost lines.
+- [fsspec-stale-line-loop](fsspec/fsspec-stale-line-loop.md): A loop over a binary file returned overwritten lines.
+- [fsspec-stale-readline](fsspec/fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
+- [fsspec-text-buffer](fsspec/fsspec-text-buffer.md): An fsspec file in text mode returns stale bytes (open).
+- [fsspec-torn-line](fsspec/fsspec-torn-line.md): A long line of an fsspec file mixed two writes.
+- [mapper-key-patterns](fsspec/mapper-key-patterns.md): A mapper's missing key was a pattern.
+
+## incremental
+
+- [aborted-restart-refuses-first-step](incremental/aborted-restart-refuses-first-step.md): A job that aborted its restart and deleted all checkpoints could not start with a partial write.
+- [accepted-loss-breaks-incremental](incremental/accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints were unreadable.
+- [default-base](incremental/default-base.md): An attempt's base was guessed, refused or deleted.
+- [deleted-ancestor](incremental/deleted-ancestor.md): A repeated step skipped its deleted base.
+- [deleted-base-after-restart](incremental/deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
+- [deleted-base-without-restart-base](incremental/deleted-base-without-restart-base.md): A job skipped a deleted base after an aborted or ambiguous first attempt.
+- [deleted-new-incremental-array-loses-puts](incremental/deleted-new-incremental-array-loses-puts.md): The deletion of a new incremental array lost puts.
+- [deleted-possible-base-refuses-repeated-step](incremental/deleted-possible-base-refuses-repeated-step.md): A repeated step is refused because of a deleted possible base (open).
+- [deleted-restart-checkpoint](incremental/deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
+- [deleted-successor-as-parent](incremental/deleted-successor-as-parent.md): A deleted successor was recorded as a checkpoint's parent.
+- [deleted-unknown-commit-is-skipped](incremental/deleted-unknown-commit-is-skipped.md): A job skips a deleted checkpoint whose commit had an unknown outcome (open).
+- [first-attempt-skips-deleted-base](incremental/first-attempt-skips-deleted-base.md): A new job that repeated the oldest retained step committed zeros.
+- [incomplete-history](incremental/incomplete-history.md): An incremental variable restarted as zeros.
+- [incremental-operation-size](incremental/incremental-operation-size.md): Operations on incremental variables exceeded a request's limits.
+- [inherited-array-identity](incremental/inherited-array-identity.md): An inherited variable lost values under the same name.
+- [missing-parent-refuses-base](incremental/missing-parent-refuses-base.md): Going back was refused although nothing was deleted.
+- [named-branch-keeps-old-ancestors](incremental/named-branch-keeps-old-ancestors.md): A job kept its ancestors after it named a base on another branch.
+- [possible-base-counts-as-ancestor](incremental/possible-base-counts-as-ancestor.md): One of several possible bases counted as an ancestor.
+- [possible-base-hides-plain-variable](incremental/possible-base-hides-plain-variable.md): A repeated step ignores a possible base's non-incremental variable (open).
+- [repeated-step-continues-other-branch](incremental/repeated-step-continues-other-branch.md): A repeated step continued from an abandoned branch.
+- [rollback-leaks-incremental-arrays](incremental/rollback-leaks-incremental-arrays.md): A restored incremental array outlives its checkpoints (open).
+- [unknown-commit-after-restart-is-refused](incremental/unknown-commit-after-restart-is-refused.md): A restarted job cannot continue from a first commit with an unknown outcome (open).
+- [unknown-commit-refuses-next-step](incremental/unknown-commit-refuses-next-step.md): The step after a commit with an unknown outcome was refused.
+- [upgraded-run-refuses-first-step](incremental/upgraded-run-refuses-first-step.md): A run that 0.4.0 began could not repeat its first step.
+- [upgraded-run-skips-deleted-base](incremental/upgraded-run-skips-deleted-base.md): A new job skipped a deleted base in a run that 0.4.0 began.
+
+## limits
+
+- [absent-key-deletions](limits/absent-key-deletions.md): Deletions of absent keys exhausted the servers' memory.
+- [crossing-boxes](limits/crossing-boxes.md): Crossing boxes took quadratic memory.
+- [deleted-data-fills-quota](limits/deleted-data-fills-quota.md): Deleted data filled a quota.
+- [false-limit-refusals](limits/false-limit-refusals.md): Limits refused calls that were within them.
+- [full-quota-stops-aggregation](limits/full-quota-stops-aggregation.md): A full quota stopped aggregation.
+- [killed-snapshot-fills-quota](limits/killed-snapshot-fills-quota.md): A killed snapshot creation keeps a quota full for 30 s (open).
+- [oversized-write-ends-window](limits/oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
+- [overwritten-column](limits/overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
+- [overwritten-region-fills-quota](limits/overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
+- [quota-own-intents](limits/quota-own-intents.md): A quota counted a write against itself.
+- [refused-writes-fill-pool](limits/refused-writes-fill-pool.md): Writes beyond a quota filled the pool.
+- [rollback-copies-index](limits/rollback-copies-index.md): A rollback doubled the index memory.
+- [snapshots-stop-other-containers](limits/snapshots-stop-other-containers.md): One container's snapshots stopped the others.
+- [stale-quota-usage](limits/stale-quota-usage.md): A quota refused a write that fitted after a small deletion.
+- [values-fill-shared-index](limits/values-fill-shared-index.md): A container with a quota exhausted the index memory.
+
+## mount
+
+- [mount-call-identity](mount/mount-call-identity.md): The mount took a request for a part of another call.
+- [mount-core-signal](mount/mount-core-signal.md): SIGQUIT or SIGABRT left a mount's process unkillable.
+- [mount-deadlocks](mount/mount-deadlocks.md): The mount waited for itself.
+- [mount-exit-modification-time](mount/mount-exit-modification-time.md): Writes during a mount's exit kept the old modification time.
+- [mount-exit-short-count](mount/mount-exit-short-count.md): When a mount ends, a stored write can return a short count.
+- [mount-exit-truncates-files](mount/mount-exit-truncates-files.md): An exiting mount refuses writes but still truncates files (open).
+- [mount-exit](mount/mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
+- [mount-forced-unmount](mount/mount-forced-unmount.md): A forced unmount stored a part of a write twice.
+- [mount-handled-signals](mount/mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
+- [mount-interrupted-change](mount/mount-interrupted-change.md): A change took effect after `EINTR` (K20).
+- [mount-kernel-size](mount/mount-kernel-size.md): The kernel used an outdated size of a mounted file.
+- [mount-lookup-history](mount/mount-lookup-history.md): A thread's lookup history outlived its call.
+- [mount-mapping-error](mount/mount-mapping-error.md): Another process took a mapping's error.
+- [mount-opens](mount/mount-opens.md): Opens on a mount raced with removals.
+- [mount-permissions](mount/mount-permissions.md): Permissions were decided from cached attributes.
+- [mount-read-reclaimed-epoch](mount/mount-read-reclaimed-epoch.md): A read on a mount that outlasted the history window was torn.
+- [mount-rename-below-moved-directory](mount/mount-rename-below-moved-directory.md): A rename below a moved directory always failed.
+- [mount-renames](mount/mount-renames.md): The kernel decided renames and removals from outdated lookups.
+- [mount-repeated-append](mount/mount-repeated-append.md): The mount dropped an append that repeated a short one.
+- [mount-replaced-descriptor](mount/mount-replaced-descriptor.md): An append was stored twice after `dup2`.
+- [mount-size-after-rename](mount/mount-size-after-rename.md): The mount could not lower the kernel's size of a renamed file.
+- [mount-torn-read](mount/mount-torn-read.md): A long read on a mount mixed two writes.
+- [mount-truncation-set-id-bits](mount/mount-truncation-set-id-bits.md): A truncation kept set-ID bits that another host had set.
+- [mount-untraceable-callers](mount/mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
+
+## mpiio
+
+- [mpiio-collective-order](mpiio/mpiio-collective-order.md): Collective accesses took effect out of order.
+- [mpiio-failed-commits](mpiio/mpiio-failed-commits.md): A failed MPI-IO commit was reported to the wrong call.
+- [mpiio-known-size](mpiio/mpiio-known-size.md): A short MPI-IO read zeroed the rest of its buffer.
+- [mpiio-overwritten-request](mpiio/mpiio-overwritten-request.md): An earlier collective write silently replaced a non-blocking one.
+- [mpiio-path-resolution](mpiio/mpiio-path-resolution.md): MPI-IO used another file than the mount showed.
+- [mpiio-preallocate](mpiio/mpiio-preallocate.md): `MPI_File_preallocate` truncated concurrent writes.
+- [mpiio-write-after-wait](mpiio/mpiio-write-after-wait.md): A write after a completed wait aborted an MPI job.
+- [pnetcdf-symbolic-binding](mpiio/pnetcdf-symbolic-binding.md): PnetCDF's Fortran calls bypassed the redirection.
+
+## native
+
+- [calls-during-exit](native/calls-during-exit.md): Calls failed in exit handlers.
+- [fortran-application-flags](native/fortran-application-flags.md): The Fortran module crashed with two compiler flags.
+- [fortran-deferred-length-section](native/fortran-deferred-length-section.md): gfortran passes other elements for a section of a `character(:)` array (open).
+- [fortran-descriptors](native/fortran-descriptors.md): Fortran calls transferred the wrong elements.
+- [fortran-get-overwrites-halo](native/fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
+- [fortran-name-with-nul](native/fortran-name-with-nul.md): A NUL truncated a Fortran name.
+- [fortran-valid-arrays-refused](native/fortran-valid-arrays-refused.md): The Fortran module refused valid arrays.
+- [rank-crash-after-refused-commit](native/rank-crash-after-refused-commit.md): An MPI rank crashed once after a refused commit (open).
+- [signal-handler-reentry](native/signal-handler-reentry.md): `exit` and `rename` in a signal handler hung.
+
+## network
+
+- [client-hangs](network/client-hangs.md): Two hangs in the Rust API.
+- [client-link-fault](network/client-link-fault.md): One broken link between a client and a server failed the client's calls.
+- [client-mtu-fault-to-two-servers](network/client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
+- [client-mtu-fault](network/client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
+- [extended-timeouts](network/extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
+- [late-answer-hidden](network/late-answer-hidden.md): A later request hid a late answer.
+- [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
+- [partial-link-faults](network/partial-link-faults.md): Link faults that the tunnel did not bypass.
+- [retry-timer](network/retry-timer.md): A long or suspended call failed at its first conflict.
+- [server-mtu-fault](network/server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
+- [silent-rack](network/silent-rack.md): A silent rack failed checkpoints and new clients.
+- [wrong-server](network/wrong-server.md): Another process answered in a server's place.
+
+## objects
+
+- [array-list-during-deletion](objects/array-list-during-deletion.md): `array list` failed while an array was deleted.
+- [avoidable-unknown-outcomes](objects/avoidable-unknown-outcomes.md): Commits got `OutcomeUnknown` from a healthy group.
+- [closed-standard-streams](objects/closed-standard-streams.md): `put` took a closed stdin for an empty input.
+- [concurrent-rollbacks](objects/concurrent-rollbacks.md): Rollbacks of a container and of arrays aborted each other.
+- [get-abandons-lease](objects/get-abandons-lease.md): A long get gave up its lease.
+- [half-applied-commit](objects/half-applied-commit.md): A latest read saw half of a cross-group commit.
+- [legacy-punch-replay](objects/legacy-punch-replay.md): The replay of a format 4 log could drop an acknowledged write.
+- [punch-handle-check](objects/punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
+- [read-existence-check](objects/read-existence-check.md): Reads took one validated epoch for an interval.
+- [repeated-punches](objects/repeated-punches.md): Repeated punches of one dkey stopped the pool.
+- [replacement-results](objects/replacement-results.md): Wrong results of replacements and creations.
+- [rollback-restores-staging](objects/rollback-restores-staging.md): A rollback restored half of an unfinished replacement.
+- [rollback-starvation](objects/rollback-starvation.md): Deletions starved a rollback.
+- [snapshot-read-through-later-handle](objects/snapshot-read-through-later-handle.md): A later array's handle read zeros at a snapshot.
+- [stale-handle-starvation](objects/stale-handle-starvation.md): Deletions of other arrays starved a long write.
+- [suspended-put](objects/suspended-put.md): A suspended put was taken for a dead one.
+- [suspension-refuses-reads](objects/suspension-refuses-reads.md): A stall of writes made data unreadable.
+- [write-above-destruction](objects/write-above-destruction.md): A write was acknowledged above the destruction of its array.
+
+## pool
+
+- [adjacent-drains-stop-writes](pool/adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
+- [client-clock-step](pool/client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
+- [copied-configuration-evicts-server](pool/copied-configuration-evicts-server.md): A copied configuration ended a healthy server.
+- [epochs-ahead-of-clocks](pool/epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.
+- [exclusion-after-crash](pool/exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
+- [late-pool-updates](pool/late-pool-updates.md): A paused server's late update undid a later one.
+- [paused-exclusion](pool/paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
+- [paused-jobs-delay-others](pool/paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
+- [postponed-snapshot-expiry](pool/postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
+- [renamed-cluster](pool/renamed-cluster.md): `cluster stop` missed the servers of a renamed directory.
+- [restarted-timers](pool/restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
+- [server-removal](pool/server-removal.md): Accepted changes of the pool map ended a quorum or a tolerance.
+- [status-tolerance](pool/status-tolerance.md): `status` tolerated more failures than the pool did.
+- [two-wrong-clocks](pool/two-wrong-clocks.md): Two wrong clocks expired a valid credential.
+- [unsafe-membership-changes](pool/unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
+
+## python
+
+- [block-identity](python/block-identity.md): A `with` block was identified only by its thread.
+- [deleted-container-as-missing-key](python/deleted-container-as-missing-key.md): Python's mappings reported a deleted container as a missing key.
+- [embedded-python-signals](python/embedded-python-signals.md): Ctrl-C did not interrupt an interpreter embedded in a second thread.
+- [python-blocked-threads](python/python-blocked-threads.md): Blocked Python threads starved the client's own threads.
+- [python-blocks-of-threads](python/python-blocks-of-threads.md): One thread's `with` block changed the calls of others.
+- [python-error-read-as-absence](python/python-error-read-as-absence.md): Python mappings took failures for missing items.
+- [python-type-conversions](python/python-type-conversions.md): Four implicit conversions changed or refused values.
+- [python-writer-interrupts](python/python-writer-interrupts.md): Ctrl-C let a checkpoint commit wrong values.
+- [shared-attribute-list](python/shared-attribute-list.md): A list attribute was shared with the reader's cache.
+
+## recovery
+
+- [accepted-loss-chooses-superseded-log](recovery/accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
+- [accepted-loss-keeps-snapshots](recovery/accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
+- [accepted-loss-running-clients](recovery/accepted-loss-running-clients.md): Clients that ran across an accepted loss got or committed older values.
+- [added-server-blocks-restored-start](recovery/added-server-blocks-restored-start.md): A server that was added after a backup keeps the restored pool stopped (open).
+- [discarded-disk-blocks-start](recovery/discarded-disk-blocks-start.md): A disk from after a restored backup blocked the pool's start.
+- [discarded-histories](recovery/discarded-histories.md): Clients and servers mixed two histories of a pool.
+- [disk-of-discarded-history](recovery/disk-of-discarded-history.md): A disk from after a restored backup replaced the index.
+- [diverged-membership](recovery/diverged-membership.md): The membership of a discarded history blocked the pool's start.
+- [diverged-voter](recovery/diverged-voter.md): A voter of a discarded history was elected.
+- [drain-trusts-old-copy](recovery/drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
+- [flush-lost-in-restore](recovery/flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
+- [forgotten-log-positions](recovery/forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
+- [handles-after-restore](recovery/handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
+- [missing-run-marker](recovery/missing-run-marker.md): A start on full file systems hid a later restore.
+- [old-index-replicas](recovery/old-index-replicas.md): Old index replicas rolled a group back.
+- [old-voters](recovery/old-voters.md): Old voters started a pool service.
+- [recovery-with-retired-seeds](recovery/recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
+- [restore-misses-voter](recovery/restore-misses-voter.md): After a restore that missed one voter, the groups stayed unserved.
+- [restore-over-files](recovery/restore-over-files.md): A backup that is copied over one server's files stops the pool (open).
+- [reused-container-ids](recovery/reused-container-ids.md): Container ids were reused.
+- [second-election](recovery/second-election.md): A cold start sometimes had no leader for 7 s.
+- [sequential-stop](recovery/sequential-stop.md): A pool that was stopped server by server needed the last three to start.
+- [silent-loss-in-recovery](recovery/silent-loss-in-recovery.md): `pool recover` lost changes silently.
+- [split-after-recovery](recovery/split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
+- [traceless-recovery](recovery/traceless-recovery.md): `pool recover` undoes a change of which no server has a trace (open).
+
+## security
+
+- [credential-expiry-clock](security/credential-expiry-clock.md): A credential's expiry came from its creator's clock.
+- [credential-of-lost-container](security/credential-of-lost-container.md): A lost container's credential could reach a new one.
+- [denied-update-was-applied](security/denied-update-was-applied.md): An applied update was reported as denied.
+- [key-file-retired-servers](security/key-file-retired-servers.md): No administrator could be created after the original servers were retired.
+- [restore-hides-credentials](security/restore-hides-credentials.md): After a restore, later credentials work but are not listed (open).
+- [revocation-in-wrong-pool](security/revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
+- [server-impersonation](security/server-impersonation.md): A holder of a credential could impersonate a server.
+- [undetectable-conflicts](security/undetectable-conflicts.md): Five wrong results that come from missing information (open).
+- [unlisted-credentials](security/unlisted-credentials.md): Working credentials were not listed.
+
+## storage
+
+- [added-disk-leaves-writes-refused](storage/added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
+- [bad-sector-at-start](storage/bad-sector-at-start.md): One unreadable block made a server exit at every start.
+- [bad-sectors-suspend-disk](storage/bad-sectors-suspend-disk.md): A few bad sectors took a server down.
+- [compaction-spare-segment](storage/compaction-spare-segment.md): Compaction filled the spare segment.
+- [corruption-alert](storage/corruption-alert.md): The corruption alert named the wrong server.
+- [damaged-log-tail](storage/damaged-log-tail.md): Damage to the end of a log rolled back acknowledged writes.
+- [directory-owner](storage/directory-owner.md): Servers used and erased directories that were not theirs.
+- [duplicate-fragments](storage/duplicate-fragments.md): A disk that returned left two copies of its fragments.
+- [failed-disk-fills-server](storage/failed-disk-fills-server.md): One failed disk stopped all writes, and a full server stopped rebuild.
+- [forgotten-damage](storage/forgotten-damage.md): Known damage was forgotten before its repair.
+- [incomplete-drain](storage/incomplete-drain.md): A disk was called removable while it had the only copies.
+- [misplaced-segments-refused](storage/misplaced-segments-refused.md): A server refused its directory whose only segment was misplaced.
+- [moved-data-directory](storage/moved-data-directory.md): A server writes to a data directory that was moved away.
+- [narrow-checkpoints](storage/narrow-checkpoints.md): Retained checkpoints stayed narrow, or stayed out of the archive.
+- [narrow-rewrites](storage/narrow-rewrites.md): Rewritten stripes stayed narrow.
+- [pool-files-on-foreign-disk](storage/pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
+- [provisional-record-on-full-disk](storage/provisional-record-on-full-disk.md): A full disk failed because its provisional-use record could not be replaced.
+- [rebuilt-arrays-stay-narrow](storage/rebuilt-arrays-stay-narrow.md): Arrays that a rebuild has narrowed are not widened (open).
+- [rebuilt-server-refuses-own-disk](storage/rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
+- [refused-disks-are-adopted](storage/refused-disks-are-adopted.md): Two servers adopt each other's disks after refusing them (open).
+- [removed-disk-stops-writes](storage/removed-disk-stops-writes.md): Draining or unlisting a disk stopped all writes.
+- [replaced-data-directory](storage/replaced-data-directory.md): Writes went to a data directory that had been replaced.
+- [replaced-log-file](storage/replaced-log-file.md): Writes went to a file that had been replaced.
+- [replica-on-foreign-disk](storage/replica-on-foreign-disk.md): At an upgrade, a server stored index replicas on a foreign disk before it refused it.
+- [reserve-starves-raft-log](storage/reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
+- [scrub-count-too-early](storage/scrub-count-too-early.md): `pool scrub` printed too few corrupt fragments.
+- [scrub-waits-for-down-server](storage/scrub-waits-for-down-server.md): `pool scrub` waited for a paused server for ever.
+- [second-failed-disk](storage/second-failed-disk.md): A second server with a failed disk stopped all writes.
+- [swapped-disks-without-replicas](storage/swapped-disks-without-replicas.md): An upgrade adopted another server's disk that had no index replica.
+- [unallocated-reserve](storage/unallocated-reserve.md): A full file system stopped a pool or a start.
+- [unmonitored-disk](storage/unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
+- [upgraded-full-disk](storage/upgraded-full-disk.md): A pool that was upgraded on full file systems does not start a second time (open).
+
+## tests
+
+- [audit-deducts-absent-wait](tests/audit-deducts-absent-wait.md): The audit excused a commit that had not waited for its worker.
+- [checker-misses-lost-stripes](tests/checker-misses-lost-stripes.md): The checker could miss two deliberate bugs.
+- [hung-devices-test](tests/hung-devices-test.md): The test of hung devices required unreadable stripes that rebuild can prevent.
+- [lowest-python-versions](tests/lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
+- [overloaded-case-runner](tests/overloaded-case-runner.md): The fault cases overloaded their host.
+- [pytest-timeout](tests/pytest-timeout.md): The timeout of the Python tests asserted a speed.
+- [skipped-sync-undetected](tests/skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.
+
+## xarray
+
+- [import-needs-base](xarray/import-needs-base.md): An import asked for a base.
+- [netcdf-boolean-enum](xarray/netcdf-boolean-enum.md): An import stored the missing elements of an enum as true.
+- [netcdf-complex-compound](xarray/netcdf-complex-compound.md): An export lost a compound type with the members `r` and `i`.
+- [netcdf-concurrent-files](xarray/netcdf-concurrent-files.md): NetCDF transfers missed concurrent changes of files.
+- [netcdf-stale-descriptions](xarray/netcdf-stale-descriptions.md): A NetCDF manifest was trusted too much, and an export record too little.
+- [shared-dask-keys](xarray/shared-dask-keys.md): Different datasets shared their Dask tasks.
+- [xarray-assignments-starved-append](xarray/xarray-assignments-starved-append.md): Assignments starved an xarray append.
+- [xarray-character-variable](xarray/xarray-character-variable.md): A run with an `S1` variable did not open in xarray.
+- [xarray-copies-share-lease](xarray/xarray-copies-share-lease.md): Unpickled xarray datasets can lose their lease.
+- [xarray-failed-append](xarray/xarray-failed-append.md): A failed xarray append left records of fill values.
+- [xarray-leases](xarray/xarray-leases.md): Retention deleted the checkpoints of open datasets.
+- [xarray-masked-as-nan](xarray/xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
+- [xarray-paused-dask-worker](xarray/xarray-paused-dask-worker.md): A paused Dask worker delays other appends and resizes.
+- [xarray-revert-misaligned-variables](xarray/xarray-revert-misaligned-variables.md): A reverted xarray append misaligned a new variable.
+- [xarray-starved-dask-append](xarray/xarray-starved-dask-append.md): Other writers starved a Dask append.
+- [xarray-vectorized-point](xarray/xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
+
+## zarr
+
+- [zarr-abandoned-writes](zarr/zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
+- [zarr-deletion-removed-restored-chunks](zarr/zarr-deletion-removed-restored-chunks.md): An unfinished Zarr deletion removed the chunks of a restored array.
+- [zarr-deletion-without-space](zarr/zarr-deletion-without-space.md): Zarr could not free space in a full pool.
+- [zarr-early-mapper](zarr/zarr-early-mapper.md): A mapper that preceded the import of Zarr lost appends.
+- [zarr-first-url-call](zarr/zarr-first-url-call.md): A process's first `open_array` of a URL failed beside a concurrent creation.
+- [zarr-handle-keeps-dask-keys](zarr/zarr-handle-keeps-dask-keys.md): A Zarr handle keeps its Dask keys after a write (open).
+- [zarr-hierarchy-creation](zarr/zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
+- [zarr-hierarchy-overwrite](zarr/zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.
+- [zarr-multi-key-updates](zarr/zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.
+- [zarr-on-mount](zarr/zarr-on-mount.md): Zarr on a mount loses concurrent writes to one chunk (open).
+- [zarr-pickled-shards](zarr/zarr-pickled-shards.md): An unpickled sharded Zarr array of bytes refused writes.
+- [zarr-prefix-listing](zarr/zarr-prefix-listing.md): A Zarr array's size included other arrays.
+- [zarr-reload-changed-handle](zarr/zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
+- [zarr-rollback-of-unfinished-deletion](zarr/zarr-rollback-of-unfinished-deletion.md): A rollback made a live Zarr array garbage of an unfinished deletion.
+- [zarr-snapshot-after-restore](zarr/zarr-snapshot-after-restore.md): A pickled Zarr store of a discarded snapshot read the backup's values.
+- [zarr-starved-consolidation](zarr/zarr-starved-consolidation.md): An appender starves a consolidation that outlasts the history window (open).
+- [zarr-torn-shard-read](zarr/zarr-torn-shard-read.md): A read of a Zarr shard mixed two versions.
+- [zarr-unfinished-deletion](zarr/zarr-unfinished-deletion.md): An unfinished Zarr deletion affected later arrays.
+- [zarr-url-conflicts](zarr/zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
+- [zarr-url-consolidation](zarr/zarr-url-consolidation.md): A consolidation by URL erased concurrent attribute changes.
+- [zarr-url-dask-keys](zarr/zarr-url-dask-keys.md): Datasets of one Zarr URL shared their Dask keys.
+- [zarr-url-overwrite](zarr/zarr-url-overwrite.md): Zarr could not overwrite some files at a URL.

@@ -1,0 +1,14 @@
+# The step after a commit with an unknown outcome was refused
+
+**Found by** a model, as a tester. The commit of step 2 took effect, but reported `OutcomeUnknown` because the servers were paused.
+Step 3 could not define its incremental variable.
+
+**Cause.** The [check for an abandoned branch](repeated-step-continues-other-branch.md) accepted only confirmed commits as ancestors. No release had it.
+
+**Fix.** Only a checkpoint that is older than the job's last confirmed commit can have been bypassed.
+
+**Rejected.** Recording the commit once it is listed would make a retry of step 2 continue from step 2 instead of step 1.
+
+**Cost.** None.
+
+**Test.** `commit_with_an_unknown_outcome_is_bypassed_only_by_a_later_commit`. The tester's script depends on timing, so it is not a case.

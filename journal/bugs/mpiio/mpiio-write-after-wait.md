@@ -1,0 +1,21 @@
+# A write after a completed wait aborted an MPI job
+
+**Found by** a model, as a tester of [the detection of overwritten requests](mpiio-overwritten-request.md).
+
+**Symptom.** Two ranks wrote disjoint bytes with `MPI_File_iwrite_at_all` and waited. One then overwrote the other's, and the job aborted.
+
+**Cause.** A rank read its part back if it overlapped the bounding range of all ranks' earlier writes, its own included. The faster
+rank's later write preceded that read, and was taken for a loss.
+
+**Fix.** The barrier gathers each rank's ranges. A rank compares its part with each earlier part of each other rank.
+
+**Rejected.** A second barrier after the read deadlocks if a rank blocks in another call before its wait. A reduction of accumulated
+ranges, as for blocking writes, exempts only ranks that stay within one segment.
+
+**Open.** A range covers the gaps of a view, and those between a rank's queued blocking writes. A part within another rank's range
+is still read back, and a later write without a sync can then fail it (mpiio_write_precedes_read_back). MPI leaves the result of that
+write undefined. The failure is reported, whereas a write was lost silently without the read, so the read stays.
+
+**Cost.** A pending request receives and holds 32 bytes per rank, which is 1.3 MB with 40,000 ranks. It was a reduction of 16 bytes.
+
+**Tests.** mpiio_write_after_wait_aborts_job, and `test_write_after_wait` in mpiio/tests/ordering.c.

@@ -1,0 +1,16 @@
+# A start on full file systems hid a later restore
+
+**Found by** a model, as a tester.
+
+**Symptom.** The servers started once on full file systems. After a later backup and restore, an open attempt committed without a
+rank's flushed puts.
+
+**Cause.** A failed write of the [run marker](flush-lost-in-restore.md) removed the previous marker, and was never repeated.
+
+**Fix.** The write is repeated every second until it succeeds. A failure removes only a copied marker.
+
+**Cost and limits.** One failed file creation per second on a full file system. If the file systems stay full from a start until the
+backup, a restore is still undetected if it overwrites the files in place, or if that start followed another restore.
+
+**Tests.** `a_failed_write_keeps_only_an_original_marker_and_is_repeated`, and the case `missing_run_marker_hides_restore`.
+The case `full_disks_hide_restore`, in which the start follows another restore, is expected to fail.

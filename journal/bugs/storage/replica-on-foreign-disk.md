@@ -1,0 +1,20 @@
+# At an upgrade, a server stored index replicas on a foreign disk before it refused it
+
+**Found by** a model as a tester.
+
+**Symptom.** Disks were attached to the wrong hosts at the upgrade from 0.4.0. Those servers refused them, and after their return so did the
+owners. With three such disks, an array could not be read.
+
+**Cause.** `choose_initial_log_index` ignored whether a device is [unverified](swapped-disks-without-replicas.md). The moves at the
+start and new replicas reached it before `verify_fragments` decided, and then identified it as the wrong server's.
+
+**Fix.** Each group host starts on a verified device that has room. Replicas on an unverified device are copied, and the originals are
+removed only once it has its owner. The hosts then return to their home devices.
+
+**Rejected.** Leaving a host on the unverified device that has its replicas: the next configuration creates a new replica there.
+
+**Cost and limits.** Up to two more writes of those replicas at the upgrade. If no verified device is in service and has room, the server
+uses an unverified one, because verification needs serving groups. The bug remains possible in that case.
+
+**Tests.** The cases `new_replica_on_foreign_disk` and `replicas_move_to_foreign_disk`.
+`foreign_disk_without_pool_files` is expected to fail for [other reasons](pool-files-on-foreign-disk.md).
