@@ -1,0 +1,16 @@
+"""A pool of 0.5.0 must open with all acknowledged data, catalog changes and credentials, and its jobs must continue.
+
+A new server replaced an excluded one, another returned with an empty disk, and all were killed under load.
+Promise: UP1.
+"""
+
+from support import run_case
+from upgrade_support import verify_fixture
+
+
+def check_behaviour(pool):
+    return verify_fixture(pool, "replaced", format_version=5)
+
+
+if __name__ == "__main__":
+    run_case(check_behaviour, creates_cluster=False)
