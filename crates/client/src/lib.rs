@@ -39,6 +39,7 @@ mod snapshot;
 mod status;
 mod stream;
 mod support;
+mod unreadable;
 mod values;
 mod view;
 mod wait;

@@ -39,6 +39,7 @@ mod incremental;
 mod lease;
 mod names;
 mod read;
+mod readability;
 mod reader;
 mod record;
 mod retention;

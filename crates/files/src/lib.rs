@@ -32,6 +32,7 @@ mod paths;
 mod range_read;
 mod read;
 mod reservation;
+mod search;
 mod size;
 mod sticky;
 mod times;

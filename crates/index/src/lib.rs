@@ -35,6 +35,7 @@ mod mutations;
 mod piece;
 mod query;
 mod records;
+mod references;
 mod retention;
 mod rewrite;
 mod scan;

@@ -252,7 +252,7 @@ pub(crate) struct MergeProgress {
 ///
 /// A scan returns every stripe that exists throughout it once, or again if the stripe has entered or left the
 /// archive meanwhile, or another has left it. It may miss stripes that are added meanwhile.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeCursor {
     /// The next slot of the stripe table.
     pub(crate) slot: u32,

@@ -38,6 +38,8 @@ pub(crate) struct DamageTable {
     changed_holders: BTreeSet<ServerId>,
     /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
     damaged_holders: BTreeMap<StripeKey, DamagedHolders>,
+    /// Includes every holder in `damaged_holders`.
+    possibly_damaged_holders: BTreeSet<ServerId>,
     reports: BTreeSet<(ContainerId, FragmentId)>,
     /// The reports that wait for the return of an unreachable holder, with that holder.
     deferred_reports: BTreeMap<(ContainerId, FragmentId), ServerId>,
@@ -60,6 +62,7 @@ impl DamageTable {
     pub fn begin_verification(&mut self, server: ServerId) {
         self.verified.remove(&server);
         self.changed_holders.remove(&server);
+        self.possibly_damaged_holders.remove(&server);
         self.damaged_holders.retain(|_, holders| {
             holders.retain(|holder| *holder != server);
             !holders.is_empty()
@@ -72,6 +75,10 @@ impl DamageTable {
 
     /// Records that `holder` lacks its fragment of `stripe`. Returns whether that is new.
     pub fn record_damage(&mut self, stripe: StripeKey, holder: ServerId) -> bool {
+        if self.damaged_holders.is_empty() {
+            self.possibly_damaged_holders.clear();
+        }
+        self.possibly_damaged_holders.insert(holder);
         let holders = self.damaged_holders.entry(stripe).or_default();
         let is_new = !holders.contains(&holder);
         if is_new {
@@ -91,6 +98,11 @@ impl DamageTable {
 
     pub fn get_damaged_holders(&self, stripe: StripeKey) -> DamagedHolders {
         self.damaged_holders.get(&stripe).cloned().unwrap_or_default()
+    }
+
+    /// Returns at least the holders that any damage record names, without examining the records.
+    pub fn list_possibly_damaged_holders(&self) -> Vec<ServerId> {
+        self.possibly_damaged_holders.iter().copied().filter(|_| !self.damaged_holders.is_empty()).collect()
     }
 
     /// Returns one page of the stripes with damage records, in ascending order.

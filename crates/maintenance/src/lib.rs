@@ -8,6 +8,7 @@
 //! | `plan` | | the pure decision of what to rebuild, and where to |
 //! | `damage`, `verify` | leader | which holders lack fragments that the index assigns to them |
 //! | `damage_reports` | both | passes knowledge of a bad fragment to its holder and to later leaders |
+//! | `unreadable` | leader | which objects have stripes with too few fragments |
 //! | `rebuild`, `dispatch` | leader | the loops over a group's stripes, and the orders to other servers |
 //! | `downtime` | leader | how long rebuild waits for a server that is down |
 //! | `repair` | holder | executes an order: copies or decodes fragments of one stripe |
@@ -48,6 +49,7 @@ mod scrub_pacer;
 mod status;
 mod sweep;
 mod throttle;
+mod unreadable;
 mod verify;
 
 use std::collections::BTreeSet;

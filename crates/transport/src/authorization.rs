@@ -104,6 +104,7 @@ fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
         GroupRequest::Commit(commit) => ("a commit", Right::Write(commit.container)),
         GroupRequest::Abort { container, .. } => ("aborting a commit", Right::Write(*container)),
         GroupRequest::Read { container, .. } => ("a read", Right::Read(*container)),
+        GroupRequest::FindUnreadable(search) => ("finding unreadable data", Right::Read(search.container)),
         GroupRequest::GetLastEpoch => ("reading the last epoch", Right::Connect),
         GroupRequest::Close(_) => ("closing an epoch", Right::Connect),
         GroupRequest::FindGarbage { .. } => ("finding garbage", Right::Serve),

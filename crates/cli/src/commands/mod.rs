@@ -13,4 +13,5 @@ pub mod pool;
 pub mod put;
 pub mod snapshot;
 pub mod status;
+mod unreadable;
 pub mod wait;

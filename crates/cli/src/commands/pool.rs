@@ -12,15 +12,14 @@ use epochstore_local_cluster::{
 use epochstore_protocol::SERVER_COUNT_MIN;
 use epochstore_server::ServerConfig;
 
+use super::unreadable::{list_unreadable, scrub_pool};
 use crate::context::Context;
-use crate::output::{format_bytes, format_list, print_line, print_table, start_spinner};
+use crate::output::{format_list, print_line, print_table, start_spinner};
 use crate::server_list::{ServerSpecification, load_server_list, validate_servers};
 use crate::values::parse_duration;
 
 /// The servers that `pool create` records for `pool format`, one per line.
 const SERVER_LIST_FILE_NAME: &str = "servers.txt";
-const REPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
-const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,8 +63,13 @@ pub enum Command {
     Exclude(ServerSelection),
     /// Return drained or excluded servers to the pool
     Reintegrate(ServerSelection),
-    /// Verify everything that the servers store, and repair what is corrupt
+    /// Verify everything that the servers store, and repair what is corrupt. Fails if data is unreadable
     Scrub,
+    /// List the checkpoints, files and arrays that the pool knows to be unreadable, and fail if there are any
+    ListUnreadable {
+        /// The container to examine [default: all]
+        container: Option<String>,
+    },
     /// Restart a pool after most voters, or most index replicas of a group, have lost state for good
     ///
     /// It needs --pool server-key.toml. It is refused if a server shows that changes would be lost; see docs/operations/operations.md.
@@ -126,6 +130,9 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Recover { lost_servers, is_loss_accepted } => {
             recover_service(context, &lost_servers, is_loss_accepted).await
+        }
+        Command::ListUnreadable { container } => {
+            list_unreadable(&context.connect_pool().await?, container.as_deref()).await
         }
         Command::Scrub => scrub_pool(&context.connect_pool().await?).await,
     }
@@ -221,28 +228,4 @@ async fn resolve_servers(context: &Context, selection: ServerSelection) -> Resul
     };
     let servers = selection.servers.iter().map(resolve).collect::<Result<_>>()?;
     Ok((pool, servers))
-}
-
-async fn scrub_pool(pool: &Pool) -> Result<()> {
-    let spinner = start_spinner("scrubbing");
-    let before = pool.get_status().await?;
-    pool.scrub().await?;
-    // Leaders count a corrupt fragment only when they have checked its report.
-    let (mut after, deadline) = (pool.get_status().await?, Instant::now() + REPORT_CHECK_TIMEOUT);
-    while after.unverified_holder_count > 0 {
-        ensure!(
-            Instant::now() < deadline,
-            "the scrub has ended, but its findings are not checked after timeout={REPORT_CHECK_TIMEOUT:?}; run `epochstore \
-             wait`, and then `epochstore status`"
-        );
-        tokio::time::sleep(REPORT_POLL_INTERVAL).await;
-        after = pool.get_status().await?;
-    }
-    drop(spinner);
-    print_line(format!(
-        "scrubbed {}; found {} corrupt fragments; {} stripes are degraded",
-        format_bytes(after.scrubbed_bytes.saturating_sub(before.scrubbed_bytes)),
-        after.corrupt_fragment_count.saturating_sub(before.corrupt_fragment_count),
-        after.degraded_stripe_count
-    ))
 }

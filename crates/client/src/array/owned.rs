@@ -33,6 +33,13 @@ pub struct OwnedArray {
     pub validated_epoch: Epoch,
 }
 
+impl OwnedArray {
+    /// Returns the object of the array with `id`.
+    pub fn derive_object(id: u128) -> ObjectId {
+        ObjectId(id | RESERVED_OBJECT_MIN.0 | 1 << 126)
+    }
+}
+
 impl Container {
     /// Returns the reserved object that holds the container's directories and files.
     pub fn open_file_tree_object(&self) -> Object {
@@ -56,7 +63,7 @@ impl Container {
         let shared = SharedArray {
             container: self.clone(),
             name: label,
-            record: Arc::new(ArrayRecord { object: ObjectId(id | RESERVED_OBJECT_MIN.0 | 1 << 126), definition }),
+            record: Arc::new(ArrayRecord { object: OwnedArray::derive_object(id), definition }),
             owner: Some(owner),
             owner_predicate,
             creation_epoch: Epoch::ZERO,

@@ -210,6 +210,9 @@ impl Leader {
                 context.send_reply(token, Ok(GroupReply::RetainedBytes(retained_bytes)));
                 Ok(())
             }
+            GroupRequest::FindUnreadable(_) => {
+                Err(Error::InvalidArgument("FindUnreadable needs the server's records of damage".into()))
+            }
             GroupRequest::Expire(generation) => {
                 self.expire_early(generation, context);
                 context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));

@@ -124,7 +124,7 @@ pub fn build_read(epoch: ReadEpoch) -> GroupRequest {
 pub fn get_epoch(reply: GroupReply) -> Epoch {
     match reply {
         GroupReply::Epoch(epoch) | GroupReply::Read { epoch, .. } => epoch,
-        GroupReply::Garbage { .. } | GroupReply::IsReclaiming(_) | GroupReply::RetainedBytes(_) => {
+        _ => {
             panic!("expected an epoch, got {reply:?}")
         }
     }

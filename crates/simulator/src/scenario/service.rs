@@ -32,6 +32,12 @@ pub(super) async fn handle_request(
             admit_request(world, server, map_version)?;
             return handle_fragment_request(world, sender.server.is_none(), instance, scope, request, payload).await;
         }
+        Request::Group { map_version, group, request: GroupRequest::FindUnreadable(search) } => {
+            admit_request(world, server, map_version)?;
+            let mut result = Err(build_reset_error());
+            world.call_maintenance(server, |maintenance| result = maintenance.find_unreadable_objects(group, &search));
+            Response::Group(result?)
+        }
         Request::Group { map_version, group, request } => {
             admit_request(world, server, map_version)?;
             let stale_commit = match &request {

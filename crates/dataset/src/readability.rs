@@ -1,0 +1,34 @@
+//! Whether the pool knows that a checkpoint has lost data.
+
+use std::collections::BTreeSet;
+
+use epochstore_client::{Container, ObjectId, ReadPosition, Result, Snapshot};
+use epochstore_protocol::CheckpointId;
+
+use crate::Run;
+use crate::format::open_attempt_object;
+use crate::names::{AttemptId, INCREMENTAL_PREFIX};
+use crate::record::open_run_object;
+
+impl Run {
+    /// Returns the objects, those of arrays included, that hold the checkpoint `id` in its `snapshot`.
+    pub async fn list_checkpoint_objects(&self, id: CheckpointId, snapshot: &Snapshot) -> Result<BTreeSet<ObjectId>> {
+        list_objects(self.get_container(), AttemptId { serial: id.serial, step: id.step }, snapshot).await
+    }
+
+    /// Returns the id of the attempt whose streams are in `object`, if it is such an object.
+    pub fn identify_attempt(&self, object: ObjectId) -> Option<u64> {
+        let first_object = open_attempt_object(self.get_container(), AttemptId { serial: 0, step: 0 }).get_id();
+        object.0.checked_sub(first_object.0)?.try_into().ok()
+    }
+}
+
+async fn list_objects(container: &Container, attempt: AttemptId, snapshot: &Snapshot) -> Result<BTreeSet<ObjectId>> {
+    let mut objects =
+        BTreeSet::from([open_attempt_object(container, attempt).get_id(), open_run_object(container).get_id()]);
+    for prefix in [INCREMENTAL_PREFIX, &attempt.format_array_prefix()] {
+        let arrays = container.list_arrays(prefix, &ReadPosition::Epoch(snapshot.epoch)).await?.value;
+        objects.extend(arrays.iter().map(|array| array.get_object()));
+    }
+    Ok(objects)
+}
