@@ -12,8 +12,8 @@ import subprocess
 
 from access_support import (
     build_memory_limiter,
-    build_rust_program,
     create_team,
+    link_rust_program,
     list_exited_servers,
     open_team_container,
 )
@@ -22,35 +22,9 @@ from support import IS_CONTROL, MIB, assert_success, assert_true, run_case, run_
 TIMEOUT_SECONDS = 900
 DIFF_TIMEOUT_SECONDS = 90
 
-SOURCE = r"""
-use epochstore_client::{ArrayDefinition, Pool, Selection};
-
-const LENGTH: u64 = 8192;
-
-#[tokio::main(worker_threads = 2)]
-async fn main() {
-    let arguments: Vec<String> = std::env::args().collect();
-    let pool = Pool::connect(&arguments[1]).await.unwrap();
-    let container = pool.open_container("grid").await.unwrap();
-    let definition = ArrayDefinition::new(&[LENGTH; 2], 1).unwrap().with_chunk_shape(&[LENGTH; 2]).unwrap();
-    let array = container.create_array("mask", definition.clone()).await.unwrap();
-    for name in ["old", "new"] {
-        let select_line = |index| match name {
-            "old" => Selection::new(&[index, 0], &[1, LENGTH]),
-            _ if arguments.len() > 2 => Selection::new(&[index + 1, 0], &[1, LENGTH]),
-            _ => Selection::new(&[0, index], &[LENGTH, 1]),
-        };
-        let lines: Vec<_> = (0..LENGTH).step_by(2).map(select_line).collect();
-        array.punch(definition.select_all()).await.unwrap();
-        array.write_many(&lines, vec![1; lines.len() * LENGTH as usize]).await.unwrap();
-        container.create_snapshot(name).await.unwrap();
-    }
-}
-"""
-
 
 def check_behaviour(pool):
-    program = build_rust_program("crossing_snapshots", SOURCE)
+    program = link_rust_program("crossing_snapshots")
     pool.create_cluster(preexec_fn=build_memory_limiter(512 * MIB))
     other_path, grid_path = create_team(pool, "other"), create_team(pool, "grid")
     run_process(program, grid_path, *["control"] * IS_CONTROL, check=True)

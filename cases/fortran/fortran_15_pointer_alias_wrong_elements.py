@@ -3,10 +3,8 @@
 The control associates the pointer with a plain array. Promise: CF12. Kind: plain use.
 """
 
-from pathlib import Path
-
 from mpi_support import compile_program, find_gfortran, get_link_flags
-from support import IS_CONTROL, assert_equal, query_pkg_config, run_case, run_process
+from support import IS_CONTROL, assert_equal, compile_fortran_module, run_case, run_process
 
 PROGRAM = """
 program main
@@ -43,7 +41,7 @@ end program
 def check_behaviour(pool):
     source = PROGRAM.replace("TARGET", "plain" if IS_CONTROL else "cells%salinity")
     compiler, runtime_flags = find_gfortran(15)
-    run_process(compiler, "-c", Path(query_pkg_config("--variable=sourcedir")) / "epochstore.F90", check=True)
+    compile_fortran_module(compiler)
     flags = [*get_link_flags(), *runtime_flags]
     program_path = compile_program(compiler, "main.f90", source, "epochstore.o", *flags)
     statuses = run_process(program_path, check=True).stdout.split()

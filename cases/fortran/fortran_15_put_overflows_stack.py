@@ -5,10 +5,9 @@ It needs gfortran 15. The control declares the argument `contiguous`. Promise: C
 """
 
 import resource
-from pathlib import Path
 
 from mpi_support import compile_program, find_gfortran, get_link_flags
-from support import IS_CONTROL, MIB, assert_equal, assert_true, query_pkg_config, run_case, run_process
+from support import IS_CONTROL, MIB, assert_equal, assert_true, compile_fortran_module, run_case, run_process
 
 PROGRAM = """
 program main
@@ -35,7 +34,7 @@ def check_behaviour(pool):
     resource.setrlimit(resource.RLIMIT_STACK, (8 * MIB, 8 * MIB))
     source = PROGRAM.replace("ATTRIBUTES", "intent(in), contiguous" if IS_CONTROL else "intent(in)")
     compiler, runtime_flags = find_gfortran(15)
-    run_process(compiler, "-c", Path(query_pkg_config("--variable=sourcedir")) / "epochstore.F90", check=True)
+    compile_fortran_module(compiler)
     flags = ["-fstack-arrays", *get_link_flags(), *runtime_flags]
     program_path = compile_program(compiler, "main.f90", source, "epochstore.o", *flags)
     assert_equal(run_process(program_path).returncode, 0, "exit status")

@@ -5,10 +5,8 @@ before each put, which determines the uninitialized `span` of `starts`.
 Promise: CF12. Kind: plain use. The control allocates `starts` before the assignment.
 """
 
-from pathlib import Path
-
 from mpi_support import compile_program, find_gfortran, get_link_flags
-from support import IS_CONTROL, assert_equal, query_pkg_config, run_case, run_process
+from support import IS_CONTROL, assert_equal, compile_fortran_module, run_case, run_process
 
 PROGRAM = """
 recursive subroutine fill_stack(word)
@@ -60,7 +58,7 @@ def check_behaviour(pool, stack_word="loc(values)"):
     source = PROGRAM.replace("ALLOCATION", "allocate (starts(2, point_count))" if IS_CONTROL else "")
     source = source.replace("STACK_WORD", stack_word)
     compiler, runtime_flags = find_gfortran(15)
-    run_process(compiler, "-c", Path(query_pkg_config("--variable=sourcedir")) / "epochstore.F90", check=True)
+    compile_fortran_module(compiler)
     flags = ["-no-pie", "epochstore.o", *get_link_flags(), *runtime_flags]
     statuses = run_process(compile_program(compiler, "main.f90", source, *flags), check=True).stdout.split()
     assert_equal(statuses, ["0"] * 4, "the statuses of the same put in 4 steps")

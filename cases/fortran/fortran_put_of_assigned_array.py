@@ -6,10 +6,8 @@ Promises: CK1, CF12. Kind: plain use. The module takes the byte stride from the 
 assignment leaves uninitialized, so the checkpoint commits with copies of the first element, or with other memory.
 """
 
-from pathlib import Path
-
 from mpi_support import compile_program, find_gfortran, get_link_flags
-from support import IS_CONTROL, assert_true, query_pkg_config, run_case, run_process
+from support import IS_CONTROL, assert_true, compile_fortran_module, run_case, run_process
 
 SOURCE = """
 ! A later call with the same caller has these words in its uninitialized local variables.
@@ -69,7 +67,7 @@ VARIANTS = ["module", "stack-0", "stack-16", f"stack-{1 << 40}"]
 
 def check_behaviour(pool):
     compiler, runtime_flags = find_gfortran(13)
-    run_process(compiler, "-O1", "-c", Path(query_pkg_config("--variable=sourcedir")) / "epochstore.F90", check=True)
+    compile_fortran_module(compiler, "-O1")
     source = SOURCE.replace("ALLOCATION", "allocate (field(4, 3))" if IS_CONTROL else "")
     # With optimization, the compiler replaces the uninitialized `span` of the local array by 0.
     flags = ["-O0", "-fno-backtrace", *get_link_flags(), *runtime_flags]

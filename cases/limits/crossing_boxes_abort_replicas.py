@@ -12,8 +12,8 @@ import subprocess
 
 from access_support import (
     build_memory_limiter,
-    build_rust_program,
     create_team,
+    link_rust_program,
     list_exited_servers,
     open_team_container,
 )
@@ -32,30 +32,9 @@ TIMEOUT_SECONDS = 900
 WRITE_TIMEOUT_SECONDS = 100
 limit_memory = build_memory_limiter(512 * MIB)
 
-SOURCE = r"""
-use epochstore_client::{ArrayDefinition, Pool, Selection};
-
-const LENGTH: u64 = 4096;
-
-#[tokio::main(worker_threads = 2)]
-async fn main() {
-    let arguments: Vec<String> = std::env::args().collect();
-    let pool = Pool::connect(&arguments[1]).await.unwrap();
-    let container = pool.open_container("grid").await.unwrap();
-    let array = container.create_array("mask", ArrayDefinition::new(&[LENGTH; 2], 1).unwrap()).await.unwrap();
-    let rows = (0..LENGTH).step_by(2).map(|row| Selection::new(&[row, 0], &[1, LENGTH]));
-    let columns = (0..LENGTH).step_by(2).map(|column| Selection::new(&[0, column], &[LENGTH, 1]));
-    let lines: Vec<_> = rows.chain(columns).collect();
-    let write_count = if arguments.len() > 2 { 2 } else { 1 };
-    for lines in lines.chunks(lines.len() / write_count) {
-        println!("{:?}", array.write_many(lines, vec![1; lines.len() * LENGTH as usize]).await);
-    }
-}
-"""
-
 
 def check_behaviour(pool):
-    program = build_rust_program("crossing_boxes", SOURCE)
+    program = link_rust_program("crossing_boxes")
     pool.create_cluster(preexec_fn=limit_memory)
     other_path = create_team(pool, "other")
     write_checkpoint(open_team_container(other_path), 1, 16 * MIB)

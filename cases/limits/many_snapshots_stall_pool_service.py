@@ -9,33 +9,11 @@ Fault: none. The control makes as many calls, which renew one snapshot, eight at
 import subprocess
 import time
 
-from access_support import build_rust_program, create_team, list_exited_servers, open_team_container
+from access_support import create_team, link_rust_program, list_exited_servers, open_team_container
 from support import IS_CONTROL, assert_success, assert_true, run_case, write_checkpoint
 
 TIMEOUT_SECONDS = 900
 IS_EXCLUSIVE = True
-
-SOURCE = r"""
-use epochstore_client::Pool;
-use futures::{StreamExt, stream};
-use std::time::Duration;
-
-const LIFETIME: Duration = Duration::from_secs(3600);
-
-#[tokio::main(worker_threads = 2)]
-async fn main() {
-    let arguments: Vec<String> = std::env::args().collect();
-    let is_control = arguments.len() > 2;
-    let container = &Pool::connect(&arguments[1]).await.unwrap().open_container("many").await.unwrap();
-    let source = &container.create_expiring_snapshot("source", LIFETIME).await.unwrap();
-    let calls = stream::iter(0..14_000).map(async |index| match is_control {
-        true => container.renew_snapshot("source", LIFETIME).await.is_ok(),
-        false => container.copy_snapshot(source, &format!("s{index}"), None).await.is_ok(),
-    });
-    let results: Vec<_> = calls.buffer_unordered(if is_control { 8 } else { 4000 }).collect().await;
-    println!("{}", results.iter().filter(|&&is_ok| is_ok).count());
-}
-"""
 
 
 def measure_checkpoint(run):
@@ -46,7 +24,7 @@ def measure_checkpoint(run):
 
 
 def check_behaviour(pool):
-    program = build_rust_program("many_snapshots", SOURCE)
+    program = link_rust_program("many_snapshots")
     many_path, run = create_team(pool, "many"), open_team_container(create_team(pool, "other"))
     run.set_retention(1)
     idle_seconds = max(measure_checkpoint(run) for _ in range(20))

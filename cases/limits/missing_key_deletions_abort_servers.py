@@ -11,8 +11,8 @@ import subprocess
 
 from access_support import (
     build_memory_limiter,
-    build_rust_program,
     create_team,
+    link_rust_program,
     list_exited_servers,
     open_team_container,
 )
@@ -21,34 +21,9 @@ from support import IS_CONTROL, MIB, assert_true, retry_call, run_case, wait_unt
 TIMEOUT_SECONDS = 900
 limit_memory = build_memory_limiter(512 * MIB)
 
-SOURCE = r"""
-use epochstore_client::{ObjectId, Pool};
-use futures::{StreamExt, stream};
-
-#[tokio::main(worker_threads = 2)]
-async fn main() {
-    let arguments: Vec<String> = std::env::args().collect();
-    let is_control = arguments.len() > 2;
-    let container = &Pool::connect(&arguments[1]).await.unwrap().open_container("keys").await.unwrap();
-    let object = &container.open_object(ObjectId(1)).unwrap();
-    let commits = stream::iter(0..12u32).map(async |batch_index| {
-        let mut batch = container.begin_batch();
-        for index in 0..200_000 {
-            let akey = (batch_index * 200_000 + index).to_be_bytes();
-            match is_control {
-                true => batch.put_value(object, b"particles", &akey, "").unwrap(),
-                false => batch.punch_akey(object, b"particles", &akey).unwrap(),
-            };
-        }
-        println!("{}", batch.commit().await.is_ok());
-    });
-    commits.buffer_unordered(4).count().await;
-}
-"""
-
 
 def check_behaviour(pool):
-    program = build_rust_program("missing_keys", SOURCE)
+    program = link_rust_program("missing_keys")
     pool.create_cluster(preexec_fn=limit_memory)
     other_path, keys_path = create_team(pool, "other"), create_team(pool, "keys", "--quota", "1MiB")
     writer = subprocess.Popen([program, keys_path, *["control"] * IS_CONTROL], stdout=subprocess.PIPE, text=True)

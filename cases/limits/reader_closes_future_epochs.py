@@ -12,31 +12,15 @@ import time
 import fsspec
 
 import epochstore
-from access_support import build_rust_program, create_team, open_team_container
+from access_support import create_team, link_rust_program, open_team_container
 from support import IS_CONTROL, assert_true, capture_refusal, run_case, run_process
 
 TIMEOUT_SECONDS = 900
 DAY_SECONDS = 86400
 
-SOURCE = r"""
-use epochstore_client::{Epoch, KeyRange, ObjectId, Pool, ReadPosition};
-use std::time::{Duration, UNIX_EPOCH};
-
-#[tokio::main(worker_threads = 2)]
-async fn main() {
-    let arguments: Vec<String> = std::env::args().collect();
-    let pool = Pool::connect(&arguments[1]).await.unwrap();
-    let object = pool.open_container("own").await.unwrap().open_object(ObjectId(1)).unwrap();
-    let lead = Duration::from_secs(arguments[2].parse().unwrap());
-    let epoch = Epoch::from_unix_time(UNIX_EPOCH.elapsed().unwrap() + lead);
-    pool.get_session().observe_epoch(epoch);
-    println!("{:?}", object.list_dkeys(&KeyRange::default(), &ReadPosition::Epoch(epoch)).await);
-}
-"""
-
 
 def check_behaviour(pool):
-    program = build_rust_program("future_epoch", SOURCE)
+    program = link_rust_program("future_epoch")
     pool.run_command("container", "create", "own")
     other = open_team_container(create_team(pool, "other"))
     array = other.open_array("bytes", create=True)

@@ -6,33 +6,14 @@ Promises: FM1, FM2, SE2 (known bug K40).
 Fault: a restart of the pool in which one server does not return. The control pins with `create_snapshot`.
 """
 
-from access_support import build_rust_program, create_team, open_team_container
+from access_support import create_team, link_rust_program, open_team_container
 from support import IS_CONTROL, MIB, assert_success, run_case, run_process, verify_checkpoint, write_checkpoint
 
 TIMEOUT_SECONDS = 900
 
-SOURCE = r"""
-use epochstore_client::{Pool, Snapshot};
-
-#[tokio::main(worker_threads = 2)]
-async fn main() {
-    let arguments: Vec<String> = std::env::args().collect();
-    let container = Pool::connect(&arguments[1]).await.unwrap().open_container("log").await.unwrap();
-    let epoch = container.open_or_create_byte_array("lines").await.unwrap().write_bytes(0, "line").await.unwrap();
-    let result = match arguments.get(2) {
-        Some(_) => container.create_snapshot("last-write").await,
-        None => {
-            let source = Snapshot { name: String::new(), epoch, expiry_time: None };
-            container.copy_snapshot(&source, "last-write", None).await
-        }
-    };
-    println!("{result:?}");
-}
-"""
-
 
 def check_behaviour(pool):
-    program = build_rust_program("unclosed_snapshot", SOURCE)
+    program = link_rust_program("unclosed_snapshot")
     log_path, other_path = create_team(pool, "log"), create_team(pool, "other")
     write_checkpoint(open_team_container(other_path), 1, 16 * MIB)
     run_process(program, log_path, *["control"] * IS_CONTROL, check=True)

@@ -2,36 +2,20 @@
 
 An application creates a two-dimensional array and writes it while a `put` to the same, then unused, name waits for its input.
 In either sequential order one of the two is refused, so both must not succeed. The control creates the array before the `put`.
-The case builds a Rust program, and needs EPOCHSTORE_SOURCE.
 Promises: OB5, OB13, B1. Kind: plain use.
 """
 
 import subprocess
 import time
 
-from access_support import build_rust_program
+from access_support import link_rust_program
 from support import IS_CONTROL, MIB, assert_true, run_case, run_process
 
 TIMEOUT_SECONDS = 900
-PROGRAM_SOURCE = """
-use epochstore_client::{ArrayDefinition, Pool, ReadPosition, Result, Selection};
-
-#[tokio::main]
-async fn main() -> Result<()> {
-    let pool = Pool::connect(&std::env::var("EPOCHSTORE_POOL").unwrap()).await?;
-    let container = pool.open_container("run").await?;
-    if std::env::args().nth(1).as_deref() == Some("create") {
-        let array = container.create_array("field", ArrayDefinition::new(&[64, 64], 4)?).await?;
-        array.write(Selection::new(&[0, 0], &[64, 64]), vec![7u8; 64 * 64 * 4]).await?;
-    }
-    println!("{}", container.open_array("field", &ReadPosition::Latest).await?.get_definition());
-    Ok(())
-}
-"""
 
 
 def check_behaviour(pool):
-    program_path = build_rust_program("create_array", PROGRAM_SOURCE)
+    program_path = link_rust_program("create_array")
     pool.create_cluster()
     pool.run_command("container", "create", "run")
     if IS_CONTROL:
