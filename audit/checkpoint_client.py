@@ -63,11 +63,16 @@ def _run_job(client: Client, attempt_indexes: Iterator[int]) -> None:
         if base is not None:
             base_id, base_index, increments = base.id, base.step // _JOB_ID_LIMIT, [2, 4, 8]
         step = (base_index + generator.choice(increments)) * _JOB_ID_LIMIT + job_id
-        with log.record_call("begin", step=step, base_id=base_id, is_explicit=is_explicit) as result:
-            writer = run.begin_checkpoint(step, base_id=base_id if base_id and is_explicit else None)
-            result["id"] = attempt_id = _find_attempt_id(run, step)
         is_large = next(attempt_indexes) % _LARGE_ATTEMPT_INTERVAL == 0
-        if not _write_attempt(client, generator, _draw_attempt(generator, run, writer, attempt_id, is_large)):
+        rank_count = 2 if is_large else generator.randint(2, 5)
+        with log.record_call("begin", step=step, base_id=base_id, is_explicit=is_explicit) as result:
+            writer = run.begin_checkpoint(
+                step, base_id=base_id if base_id and is_explicit else None, writer_count=1 + rank_count
+            )
+            result["id"] = attempt_id = _find_attempt_id(run, step)
+        if not _write_attempt(
+            client, generator, _draw_attempt(generator, run, writer, attempt_id, rank_count, is_large)
+        ):
             # A new job id, because the failed attempt stays listed.
             job_id, is_explicit = (job_id + 1) % _JOB_ID_LIMIT, generator.random() < 0.7
             continue
@@ -104,12 +109,16 @@ def _find_attempt_id(run: epochstore.Run, step: int) -> int:
 
 
 def _draw_attempt(
-    generator: random.Random, run: epochstore.Run, writer: epochstore.CheckpointWriter, attempt_id: int, is_large: bool
+    generator: random.Random,
+    run: epochstore.Run,
+    writer: epochstore.CheckpointWriter,
+    attempt_id: int,
+    rank_count: int,
+    is_large: bool,
 ) -> Attempt:
     [field_count] = generator.choices(list(_FIELD_COUNT_WEIGHTS), list(_FIELD_COUNT_WEIGHTS.values()))
     names = ["dense", "text"] + [INCREMENTAL_VARIABLE] * _has_incremental_variable(writer.step) + ["large"] * is_large
     failure = generator.choice(FAILURES) if not is_large and generator.random() < _FAILURE_PROBABILITY else None
-    rank_count = 2 if is_large else generator.randint(2, 5)
     return Attempt(run, writer, attempt_id, draw_tag(generator), rank_count, names + FIELD_NAMES[:field_count], failure)
 
 

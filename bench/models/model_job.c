@@ -257,6 +257,7 @@ static void run_owner(int unused_rank) {
     process_usage usage = start_usage();
     CHECK(reader_count ? epochstore_open_checkpoint(run, &(epochstore_selector){EPOCHSTORE_BY_STEP, step}, &checkpoint)
                        : epochstore_begin_checkpoint(run, step, NULL, &checkpoint));
+    if (!reader_count) CHECK(epochstore_set_writer_count(checkpoint, 1 + writer_count));
     CHECK(epochstore_export_checkpoint(checkpoint, shared->handle, sizeof shared->handle, &shared->handle_length));
     shared->begin = finish_usage(usage);
     sem_post(&shared->exported);

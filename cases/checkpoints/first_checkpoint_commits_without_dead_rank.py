@@ -14,7 +14,7 @@ from support import IS_CONTROL, assert_true, list_complete_steps, run_case, run_
 
 def check_behaviour(pool):
     source, removed_count = re.subn(r"CHECK\(write_checkpoint\(run, [12], .*", "", SOURCE)
-    assert removed_count == 2
+    assert removed_count == 3
     run_process(compile_c_program(source), "owner", "finish" if IS_CONTROL else "die", check=True)
     steps = list_complete_steps(pool.open_run())
     assert_true(steps == ([3] if IS_CONTROL else []), f"the complete steps are {steps}")

@@ -13,7 +13,8 @@ from support import IS_CONTROL, assert_equal, assert_success, run_case
 
 
 def write_row(variable, row, column_count):
-    variable[row, :column_count] = 1
+    with variable.checkpoint:
+        variable[row, :column_count] = 1
 
 
 def check_behaviour(pool):

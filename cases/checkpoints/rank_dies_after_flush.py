@@ -2,7 +2,7 @@
 
 The rank puts and flushes the first half of a variable that has a fill value, and is killed before the second half. With
 keep_count=1, the incomplete checkpoint must not replace the complete one. Before that, a rank flushes all its puts and
-closes its handle only after the commit, which must succeed.
+closes its handle only after the commit, which must fail too.
 Promises: CK1, CK9, CK18 (known bug K4). Kind: one killed client. The control lets the rank finish and close its handle.
 """
 
@@ -83,7 +83,8 @@ int main(int argument_count, char **arguments) {
     if (strcmp(arguments[1], "rank") == 0) return run_rank(run, arguments[2]);
     CHECK(epochstore_set_retention(run, 1));
     CHECK(write_checkpoint(run, 1, "exec ./main rank finish"));
-    CHECK(write_checkpoint(run, 2, "exec ./main rank close_after_commit"));
+    CHECK(write_checkpoint(run, 2, "exec ./main rank close_after_commit") != EPOCHSTORE_ERROR_INCOMPLETE);
+    CHECK(write_checkpoint(run, 2, "exec ./main rank finish"));
     write_checkpoint(run, 3, strcmp(arguments[2], "die") == 0 ? "exec ./main rank die" : "exec ./main rank finish");
     return 0;
 }

@@ -1,6 +1,6 @@
 """A commit must fail if a C rank has written and flushed a whole variable, and has died before it overwrote a part.
 
-The pool has the same state as after a rank that has finished with that flush, which rank_dies_after_flush must commit.
+Only its missing close distinguishes it from a rank that has finished.
 Promises: CK1, CK9 (known bug K4). Kind: one killed client. The control lets the rank finish and close its handle.
 """
 

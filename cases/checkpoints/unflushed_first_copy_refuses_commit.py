@@ -1,4 +1,4 @@
-"""A worker process that has flushed must count in `writer_count`, also if its first copy has only opened a variable.
+"""A worker process that has closed must count in `writer_count`, also if its first copy has only opened a variable.
 
 One process runs two tasks for a sparse variable, and `writer_count=2` counts processes. The first task has no data.
 Promise: CK1 (a complete attempt commits). Kind: plain use. The control runs the tasks in the other order.
@@ -14,6 +14,7 @@ def write_points(checkpoint, indexes):
     variable = checkpoint["ice"]
     for index in indexes:
         variable[index] = 7
+        checkpoint.close()
 
 
 def check_behaviour(pool):

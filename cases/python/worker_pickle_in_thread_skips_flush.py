@@ -37,7 +37,11 @@ def run_worker(checkpoint, name, put_count):
 def check_behaviour(pool):
     run = pool.open_run()
     for step, name, put_count in [(1, "field", PUT_COUNT), (2, "worker_field", 1)]:
-        with assert_success(f"step {step}"), run.begin_checkpoint(step) as checkpoint, create_executor() as executor:
+        with (
+            assert_success(f"step {step}"),
+            run.begin_checkpoint(step, writer_count=3) as checkpoint,
+            create_executor() as executor,
+        ):
             checkpoint.define("field", 4, "i8", incremental=True)
             executor.submit(run_worker, checkpoint, name, put_count).result()
         with run.open_checkpoint() as reader:

@@ -46,6 +46,8 @@ class ProcessState:
     """A forked child replaces this object, so it inherits neither a held lock nor its parent's duties."""
 
     def __init__(self) -> None:
+        # Identifies this process in the writer count of an attempt.
+        self.writer_id = int.from_bytes(os.urandom(8))
         self.attach_lock = threading.RLock()
         # Reentrant, because a signal handler may connect while it interrupts another `connect`.
         self._connect_locks: dict[tuple[str, ConnectionOptions], threading.RLock] = {}

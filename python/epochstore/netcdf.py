@@ -76,7 +76,11 @@ def import_netcdf(
     with translate_errors(f"cannot import {path}"), Worker() as first_worker:
         plan, linked_versions = first_worker.call_function(_plan_import, path)
         step = check_step(plan.step if step is None else step)
-        with CheckpointWriter(run.pool, step, run._get_native().begin_import(step, take_over)) as checkpoint:
+        batches = collections.deque(_iter_batches(plan))
+        worker_count = min(worker_count, len(batches))
+        native = run._get_native().begin_import(step, take_over)
+        native.set_writer_count(1 + worker_count)
+        with CheckpointWriter(run.pool, step, native) as checkpoint:
             checkpoint.attrs.update(plan.attrs)
             for name, variable in plan.variables.items():
                 with translate_errors(f"variable {name!r}"):
@@ -90,7 +94,8 @@ def import_netcdf(
                         incremental=variable.is_incremental,
                     )
             checkpoint.flush()
-            _import_batches(path, checkpoint, collections.deque(_iter_batches(plan)), first_worker, worker_count)
+            if batches:
+                _import_batches(path, checkpoint, batches, first_worker, worker_count)
             if _read_file_version(path) != file_version:
                 raise InvalidArgumentError("the file changed during the import")
             for linked_path, version in linked_versions.items():
@@ -180,18 +185,20 @@ def _iter_batches(plan: CheckpointPlan) -> Iterator[_Batch]:
 def _import_batches(
     path: str, checkpoint: CheckpointWriter, batches: collections.deque[_Batch], first_worker: Worker, worker_count: int
 ) -> None:
-    def dispatch_batches(worker: Worker) -> None:
+    def dispatch_batches(worker: Worker, batch: _Batch) -> None:
         while True:
+            worker.call_function(_import_batch, path, checkpoint, batch)
             try:
                 batch = batches.popleft()
             except IndexError:
                 return
-            worker.call_function(_import_batch, path, checkpoint, batch)
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(worker_count) as threads:
-        workers = [first_worker, *(stack.enter_context(Worker()) for _ in range(min(worker_count, len(batches)) - 1))]
+        workers = [first_worker, *(stack.enter_context(Worker()) for _ in range(worker_count - 1))]
+        # The writer count includes every worker, so each needs a batch.
+        first_batches = [(worker, batches.popleft()) for worker in workers]
         try:
-            for future in as_completed([threads.submit(dispatch_batches, worker) for worker in workers]):
+            for future in as_completed([threads.submit(dispatch_batches, *arguments) for arguments in first_batches]):
                 future.result()
         finally:
             for worker in workers:

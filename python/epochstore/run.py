@@ -23,9 +23,9 @@ class Run(Container):
         Each `Run` object is one job. Its first checkpoint takes the run over: unfinished attempts of earlier jobs are
         reclaimed, and their writes raise `FencedError`. Incremental variables continue from the base checkpoint.
 
-        With `writer_count`, the commit fails unless that many writers have finished. The result is one writer, and each
-        process with an unpickled or forked copy is another once that has put, flushed or left a `with` block. Further
-        copies in a process count only if every element of every variable is written.
+        With `writer_count`, the commit fails unless that many processes have finished: this one, and each other one
+        that has left a `with` block of its copy or called `close`. Without it, an attempt that is pickled, or is open
+        during a fork, must write every element of its variables, and every variable of the latest checkpoint.
         """
         step = check_step(step)
         if writer_count is not None:

@@ -1,8 +1,8 @@
 """Checkpoints that are being written, and NumPy assignment to their variables.
 
-The handle that began an attempt queues its puts. A copy of it, from `pickle` or `fork`, may end without a flush, so its
-puts return only when they are durable, except inside their thread's `with` block. Queued puts are flushed before a copy
-is made, so that none of them can land on top of a later put through the copy.
+The handle that began an attempt queues its puts. A copy of it, from `pickle` or `fork`, may end without a close, so
+outside its thread's `with` block each call closes the copy again, without counting the process as a finished writer.
+Queued puts are flushed before a copy is made, so that none of them can overwrite a later put through the copy.
 """
 
 from __future__ import annotations
@@ -139,14 +139,14 @@ class _Block:
 class _LocalWriter:
     """What a handle has in one process."""
 
-    def __init__(self, native: _native.Writer, is_owner: bool) -> None:
+    def __init__(self, native: _native.Writer, is_owner: bool, writer_id: int | None = None) -> None:
         self.native = native
+        self.writer_id = writer_id
         self.is_owner = is_owner
         self.blocks: list[_Block] = []
         self.has_ended = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
-        native.join_process()
 
     @property
     def is_synchronous(self) -> bool:
@@ -186,17 +186,17 @@ class _LocalWriter:
         with contextlib.suppress(Error):
             self.native.start_failure_report(reason).get_result()
 
-    def flush_if_synchronous(self) -> None:
+    def close_if_synchronous(self) -> None:
         if self.is_synchronous:
-            self.native.flush()
+            self.native.close_as(None)
 
     def set_attributes(self, variable_name: str | None, attributes: Mapping[str, Any]) -> None:
         if encoded := _encode_attributes([variable_name], attributes):
             self.native.set_attributes(encoded)
-            self.flush_if_synchronous()
+            self.close_if_synchronous()
 
     def enter_block(self) -> None:
-        """Make the commit fail until a flush after `native.exit_block`, whichever thread flushes meanwhile."""
+        """Make the commit fail until a close after `native.exit_block`, whichever thread closes meanwhile."""
         self.native.enter_block()
         try:
             self.native.announce_puts()
@@ -225,13 +225,14 @@ class _LocalWriter:
                 self.native.exit_block()
         except InvalidArgumentError:
             # A refused put has changed nothing, so the attempt can still commit.
-            self.native.flush()
+            self.native.close_as(None)
             raise
         with _guard_zero_copy_buffers(self.native):
-            self.native.flush()
+            self.native.close_as(None)
 
-    def flush_before_copy(self) -> None:
+    def prepare_copy(self) -> None:
         if self.process_id == os.getpid() and not self.has_ended and (self.is_owner or self.blocks):
+            self.native.mark_exported()
             # A failed put is permanent, so the next flush or commit reports it.
             with contextlib.suppress(Error):
                 self.native.flush()
@@ -241,20 +242,20 @@ class _LocalWriter:
 _local_writers: set[weakref.ref[_LocalWriter]] = set()
 
 
-def _flush_before_fork() -> None:
+def _prepare_fork() -> None:
     for reference in _local_writers.copy():
         if writer := reference():
-            writer.flush_before_copy()
+            writer.prepare_copy()
 
 
-os.register_at_fork(before=_flush_before_fork)
+os.register_at_fork(before=_prepare_fork)
 
 
 class CheckpointWriter(Handle[_LocalWriter]):
     """An attempt to write a checkpoint.
 
     As a context manager it commits on exit, and an exception aborts. A copy, or a variable's `checkpoint`,
-    flushes instead, and an exception makes the commit fail.
+    closes instead, and an exception makes the commit fail.
     """
 
     pool: Pool
@@ -263,7 +264,8 @@ class CheckpointWriter(Handle[_LocalWriter]):
     def __init__(self, pool: Pool, step: int, native: _native.Writer) -> None:
         self.pool = pool
         self.step = step
-        self._handle = native.export_handle()
+        self._handle = native.prepare_handle()
+        self._owner_id = get_process_state().writer_id
         self._set_native(_LocalWriter(native, is_owner=True))
 
     @property
@@ -320,7 +322,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
         names = list(names)
         attributes = _encode_attributes(names, attrs or {})
         natives = local.native.define_variables([(name, definition) for name in names], attributes)
-        local.flush_if_synchronous()
+        local.close_if_synchronous()
         return [VariableWriter(self, name, native) for name, native in zip(names, natives, strict=True)]
 
     def __getitem__(self, name: str) -> VariableWriter:
@@ -332,6 +334,15 @@ class CheckpointWriter(Handle[_LocalWriter]):
         native = self._get_native().native
         with _guard_zero_copy_buffers(native):
             native.flush()
+
+    def close(self) -> None:
+        """Flush, and record that this process has finished its part, as the exit of a worker's `with` block does.
+
+        On the handle that began the attempt it only flushes.
+        """
+        local = self._get_native()
+        with _guard_zero_copy_buffers(local.native):
+            local.native.close_as(local.writer_id)
 
     def commit(self) -> CheckpointInfo:
         """Flush, then complete the checkpoint atomically. Call it once all other ranks have finished their puts."""
@@ -399,7 +410,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
                     self._fail_attempt(error, should_abort=True)
                 raise
         else:
-            self.flush()
+            self.close()
 
     def _fail_attempt(self, exception: BaseException, should_abort: bool) -> None:
         try:
@@ -415,14 +426,16 @@ class CheckpointWriter(Handle[_LocalWriter]):
 
     def __getstate__(self) -> dict[str, Any]:
         if local := self._find_native():
-            local.flush_before_copy()
+            local.prepare_copy()
         return super().__getstate__()
 
     def __repr__(self) -> str:
         return f"<epochstore.CheckpointWriter step={self.step}>"
 
     def _attach_native(self) -> _LocalWriter:
-        return _LocalWriter(self.pool._get_native().attach_writer(self._handle), is_owner=False)
+        native, writer_id = self.pool._get_native().attach_writer(self._handle), get_process_state().writer_id
+        # The commit counts the owner's process by itself.
+        return _LocalWriter(native, is_owner=False, writer_id=None if writer_id == self._owner_id else writer_id)
 
 
 class _WorkerView(CheckpointWriter):
@@ -442,7 +455,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
     """A variable of a checkpoint that is being written. Assigning to an index puts, as NumPy would into an array."""
 
     checkpoint: CheckpointWriter
-    """The attempt, for a worker: its `with` block queues the puts, and flushes them on exit."""
+    """The attempt, for a worker: its `with` block queues the puts, and closes on exit."""
 
     def __init__(self, checkpoint: CheckpointWriter, name: str, native: _native.VariableWriter) -> None:
         self._definition = Definition(*native.get_definition())

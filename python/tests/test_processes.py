@@ -74,7 +74,7 @@ def test_workers_need_no_flush(run: epochstore.Run, start_method: str) -> None:
     with multiprocessing.get_context(start_method).Pool(3) as workers:
         with run.begin_checkpoint(0) as checkpoint:
             numbers = checkpoint.define("numbers", (8, 1 << 16), "i8")
-            checkpoint.define("texts", 8, str)
+            checkpoint.define("texts", 6, str)
             numbers[:] = -1
             workers.starmap(write_row, [(checkpoint, row) for row in range(6)])
             workers.starmap(write_row_in_block, [(numbers, 6), (numbers, 7)])
@@ -185,7 +185,7 @@ def test_forked_children_exit_without_disturbing_the_parent(run: epochstore.Run)
                 variable[:]
 
         threading.Thread(target=read_forever, daemon=True).start()
-        with run.begin_checkpoint(1) as checkpoint:
+        with run.begin_checkpoint(1, writer_count=1) as checkpoint:
             for index in range(10):
                 if (child := os.fork()) == 0:
                     assert index % 2 or variable[:].sum() == 100_000

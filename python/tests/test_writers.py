@@ -7,11 +7,14 @@ import contextlib
 import multiprocessing
 import os
 import pickle
+import subprocess
 import threading
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
+import numpy as np
 import pytest
+import xarray
 
 import epochstore
 
@@ -64,7 +67,10 @@ def test_flush_inside_a_block_does_not_finish_the_worker(run: epochstore.Run) ->
     flush_causes = ["call", "pickle", "thread", "fork"]
     with run.begin_checkpoint(1, writer_count=5) as checkpoint:
         run_workers(checkpoint, flush_causes, should_die=False)
-    with pytest.raises(epochstore.ConditionFailedError, match="5 ranks have died"), run.begin_checkpoint(2) as failing:
+    with (
+        pytest.raises(epochstore.ConditionFailedError, match="no close has followed 5 flushes"),
+        run.begin_checkpoint(2) as failing,
+    ):
         run_workers(failing, [*flush_causes, "thread_during_conversion"], should_die=True)
     assert run.open_checkpoint().step == 1
 
@@ -79,26 +85,93 @@ def test_commit_requires_the_writer_count(run: epochstore.Run) -> None:
         checkpoint.commit()
 
 
-@pytest.mark.parametrize("fill_value", [None, -1])
-def test_copies_in_one_process_do_not_hide_a_missing_worker(run: epochstore.Run, fill_value: int | None) -> None:
-    def write_elements(step: int, indexes: list[int]) -> None:
-        with run.begin_checkpoint(step, writer_count=3) as checkpoint:
-            message = pickle.dumps(checkpoint.define("v", 2, "i8", fill_value=fill_value))
-            for index in indexes:
-                pickle.loads(message)[index] = step
-
-    for step in (1, 2):
-        with pytest.raises(epochstore.ConditionFailedError, match="fewer processes than writer_count"):
-            write_elements(step, [0, 0])
-        write_elements(step, [0, 1])
+def run_worker(function: Callable[..., object], *arguments: object) -> None:
+    worker = multiprocessing.get_context("fork").Process(target=function, args=arguments)
+    worker.start()
+    worker.join()
+    assert worker.exitcode == 0
 
 
-def test_copies_of_different_variables_do_not_hide_a_missing_worker(run: epochstore.Run) -> None:
-    checkpoint = run.begin_checkpoint(1, writer_count=3)
-    for variable in checkpoint.define_many(["u", "v"], 2, "i8"):
-        pickle.loads(pickle.dumps(variable))[0] = 1
-    with pytest.raises(epochstore.ConditionFailedError, match="fewer processes than writer_count"):
+def put_and_close(variable: epochstore.VariableWriter, key: int | slice) -> None:
+    variable[key] = 1
+    variable.checkpoint.close()
+
+
+@pytest.mark.parametrize("is_in_worker", [False, True])
+@pytest.mark.parametrize("key", [0, slice(None)])
+@pytest.mark.parametrize("names", ["uu", "uv"])
+def test_copies_in_one_process_do_not_hide_a_missing_worker(
+    run: epochstore.Run, names: str, key: int | slice, is_in_worker: bool
+) -> None:
+    def write_copies(messages: list[bytes]) -> None:
+        for message in messages:
+            put_and_close(pickle.loads(message), key)
+
+    def write_checkpoint(writer_count: int) -> None:
+        with run.begin_checkpoint(1, writer_count=writer_count) as checkpoint:
+            messages = [pickle.dumps(checkpoint.define(name, 2, "i8")) for name in names]
+            run_worker(write_copies, messages) if is_in_worker else write_copies(messages)
+
+    process_count = 1 + is_in_worker
+    with pytest.raises(epochstore.ConditionFailedError, match=f"only {process_count} writers have closed"):
+        write_checkpoint(process_count + 1)
+    write_checkpoint(process_count)
+
+
+def test_put_or_flush_does_not_count_a_worker(run: epochstore.Run) -> None:
+    def put_and_die(variable: epochstore.VariableWriter) -> None:
+        variable[:] = 1
+        variable.attrs["units"] = "K"
+        variable.checkpoint.flush()
+        os._exit(0)
+
+    checkpoint = run.begin_checkpoint(1, writer_count=2)
+    run_worker(put_and_die, checkpoint.define("v", 2, "i8"))
+    with pytest.raises(epochstore.ConditionFailedError, match="only 1 writers have closed"):
         checkpoint.commit()
+
+
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_unstarted_worker_does_not_replace_a_complete_checkpoint(run: epochstore.Run, is_forked: bool) -> None:
+    run.set_retention(1)
+    with run.begin_checkpoint(1) as checkpoint:
+        checkpoint.define("v", 2, "i8", fill_value=-1)[:] = 1
+    checkpoint = run.begin_checkpoint(2)
+    checkpoint.define("v", 2, "i8", fill_value=-1)[0] = 2
+    run_worker(os._exit, 0) if is_forked else pickle.dumps(checkpoint)
+    with pytest.raises(epochstore.ConditionFailedError, match="without a writer_count"):
+        checkpoint.commit()
+    assert run.open_checkpoint()["v"][:].tolist() == [1, 1]
+
+
+def test_unshared_attempt_commits_a_partial_variable(run: epochstore.Run) -> None:
+    with run.begin_checkpoint(step=100) as checkpoint:
+        temperature = checkpoint.define(
+            "temperature", shape=(64, 128, 128), dtype="f4", dims=("z", "y", "x"), fill_value=float("nan")
+        )
+        temperature[0:8] = 288
+        # A program that is executed inherits no handle.
+        subprocess.run(["true"], check=True)
+    latest = run.open_checkpoint()
+    assert latest.step == 100
+    np.testing.assert_array_equal(latest["temperature"][7:9, 0, 0], [288, np.nan])
+
+
+@pytest.mark.parametrize("scheduler", ["threads", "processes"])
+def test_dask_stores_every_element_without_a_writer_count(run: epochstore.Run, scheduler: str) -> None:
+    values = np.arange(64).reshape(8, 8)
+    with run.begin_checkpoint(1) as checkpoint:
+        variable = checkpoint.define("v", values.shape, "i8", fill_value=-1)
+        array = xarray.DataArray(values).chunk(3).data
+        array.store(variable, lock=False, scheduler=scheduler, num_workers=2)
+    np.testing.assert_array_equal(run.open_checkpoint()["v"][:], values)
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_process_pool_writes_every_element_without_a_writer_count(run: epochstore.Run, start_method: str) -> None:
+    with run.begin_checkpoint(1) as checkpoint, multiprocessing.get_context(start_method).Pool(2) as workers:
+        workers.starmap(checkpoint.define("v", 3, "i8", fill_value=-1).put, enumerate([5, 6, 7]))
+    assert run.open_checkpoint()["v"][:].tolist() == [5, 6, 7]
 
 
 def test_process_pool_commits_partial_variables(run: epochstore.Run) -> None:
@@ -107,8 +180,11 @@ def test_process_pool_commits_partial_variables(run: epochstore.Run) -> None:
             with run.begin_checkpoint(step, writer_count=2) as checkpoint:
                 for name in names:
                     variable = checkpoint.define(name, 2, "i8", fill_value=fill_value)
-                    executor.submit(variable.put, slice(length), 1).result()
-    assert run.open_checkpoint()["w"][:].tolist() == [1, 0]
+                    executor.submit(put_and_close, variable, slice(length)).result()
+        assert run.open_checkpoint()["w"][:].tolist() == [1, 0]
+        with run.begin_checkpoint(3, writer_count=1) as checkpoint:
+            executor.submit(checkpoint.define("w", 2, "i8").put, 1, 3).result()
+    assert run.open_checkpoint()["w"][:].tolist() == [0, 3]
 
 
 @pytest.mark.parametrize("is_worker_view", [False, True])

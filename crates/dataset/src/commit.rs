@@ -26,11 +26,14 @@ use crate::incremental::{
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
-use crate::write::{WriterTable, merge_records, sort_flush_records, verify_writers};
+use crate::write::{CloseSet, WriterTable, merge_records, sort_flush_records};
 use crate::{CheckpointInfo, CheckpointReader, Run, VariableReader};
 
 /// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
 const UNAVAILABLE_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The writer count of an attempt that was shared without one.
+pub(crate) const UNKNOWN_WRITER_COUNT: u32 = 0;
 
 /// The right to end an attempt. Dropping it leaves the attempt for the next one to reclaim.
 pub(crate) struct Ownership {
@@ -41,7 +44,7 @@ pub(crate) struct Ownership {
     pub(crate) creation_epoch: Epoch,
     /// That of the pool's last restore or accepted loss at the beginning.
     pub(crate) restored_version: Option<CatalogVersion>,
-    /// The least count of writers that must flush, this process included.
+    /// The least count of writers that must close, this process included, or [`UNKNOWN_WRITER_COUNT`].
     pub(crate) writer_count: AtomicU32,
     pub(crate) inherited_arrays: ArraySources,
     pub(crate) inherited_variables: InheritedVariables,
@@ -138,21 +141,20 @@ impl Ownership {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
-        let (states, block_dkeys) =
-            self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
+        let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
         self.verify_no_restoration()?;
-        let unfinished_cause = verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
+        let (closes, writer_count) = (CloseSet::from_states(&states), self.writer_count.load(Ordering::SeqCst));
         let stored = Box::pin(self.store_manifest(states)).await?;
         let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
-        // A rank may leave its block only after the next attempt has begun.
+        // A rank may close only after the next attempt has begun.
         guard.candidate_lock = None;
         block_exits.await?;
-        writers.wait_for_blocks(&block_dkeys, self.attempt.step).await?;
+        closes.verify_writers(&writers, writer_count, self.attempt.step).await?;
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
         let _promotion_guard = self.run.shared.promotion_lock.lock().await;
-        self.verify_candidate(&candidate, stored, unfinished_cause).await?;
+        self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT).await?;
         self.verify_no_restoration()?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
         self.run.shared.job.lock().record_commit(self, &manifest);
@@ -215,7 +217,7 @@ impl Ownership {
         &self,
         candidate: &Snapshot,
         (head, manifest): (ManifestHead, Arc<Manifest>),
-        unfinished_cause: Option<String>,
+        needs_full_coverage: bool,
     ) -> Result<()> {
         let container = self.run.get_container();
         // A deletion either precedes this check, or removes the candidate afterwards.
@@ -226,10 +228,10 @@ impl Ownership {
         let all_variables = candidate.list_variables().await?;
         let new_variables = Vec::from_iter(all_variables.iter().filter(|variable| !is_inherited(variable)));
         Box::pin(verify_created_arrays(&candidate, &new_variables)).await?;
-        if let Some(cause) = unfinished_cause {
+        if needs_full_coverage {
             let latest = checkpoints.into_iter().next_back();
             let latest = latest.map(|(attempt, snapshot)| CheckpointReader::new(container, attempt, snapshot));
-            return verify_full_coverage(&candidate, latest, is_inherited, &cause).await;
+            return verify_full_coverage(&candidate, latest, is_inherited).await;
         }
         let mut variables = Vec::new();
         for variable in all_variables {

@@ -93,16 +93,18 @@ pub(crate) async fn verify_coverage(
 }
 
 /// Fails unless `candidate` has every variable of `latest`, and has itself written all elements of its variables. No less
-/// suffices if a writer may be unfinished, for the reason `cause`.
+/// suffices for an attempt that was shared without a writer count, since a writer may never have started.
 pub(crate) async fn verify_full_coverage(
     candidate: &CheckpointReader,
     latest: Option<CheckpointReader>,
     is_inherited: impl Fn(&VariableReader) -> bool,
-    cause: &str,
 ) -> Result<()> {
     let reject_variable = |name: &str, reason: &str| {
         let step = candidate.get_step();
-        Err(Error::ConditionFailed(format!("step {step} cannot commit: variable {name:?} {reason}, and {cause}")))
+        Err(Error::ConditionFailed(format!(
+            "step {step} cannot commit: variable {name:?} {reason}, and the attempt was exported, pickled or forked \
+             without a writer_count, so a writer may be missing; write every element, or set writer_count"
+        )))
     };
     let variables = candidate.list_variables().await?;
     for variable in variables.iter().filter(|variable| !variable.definition.shape.contains(&0)) {

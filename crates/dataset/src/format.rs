@@ -69,7 +69,7 @@ pub(crate) struct StreamLocation {
     pub(crate) layout_digest: Option<ShortDigest>,
 }
 
-/// What the pool knows about a stream. [`Self::Open`], [`Self::Failed`] and [`Self::InBlock`] make the commit fail.
+/// What the pool knows about a stream. [`Self::Open`] and [`Self::Failed`] make the commit fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum WriterState {
     Open,
@@ -77,16 +77,34 @@ pub(crate) enum WriterState {
     Flushed(Arc<FlushRecord>),
     /// Not a stream's state, but the marker without which a group refuses the states of an overlapping attempt.
     Accepting,
-    /// Beside the record of a stream that was flushed inside a block, until the block ends.
-    InBlock,
-    /// Counts a writer whose first flush had nothing to write.
-    Idle,
+    /// Only in checkpoints of format 5 or earlier.
+    LegacyInBlock,
+    /// Only in checkpoints of format 5 or earlier.
+    LegacyIdle,
     /// Units that a handle has overwritten and removed.
     Freed(Vec<FreedUnits>),
-    /// Beside the first record of an attached handle, until it is closed. Its process may have died before further puts.
-    Unclosed,
-    /// Beside the record that counts a writer whose process has another one.
-    SharedProcess,
+    /// Only in checkpoints of format 5 or earlier.
+    LegacyUnclosed,
+    /// Only in checkpoints of format 5 or earlier.
+    LegacySharedProcess,
+    /// Beside the record of the last stream that it closes.
+    Closed(CloseRecord),
+}
+
+impl WriterState {
+    pub(crate) fn find_close(&self) -> Option<CloseRecord> {
+        if let Self::Closed(record) = self { Some(*record) } else { None }
+    }
+}
+
+/// An attached handle's statement that it has finished. It is stored after all the handle's data, and never changes. A
+/// handle that writes again needs another one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CloseRecord {
+    /// The count of the handle's [`FlushRecord`]s since its previous close.
+    pub(crate) stream_count: u64,
+    /// The writer count is compared with the count of distinct ids.
+    pub(crate) writer_id: Option<u64>,
 }
 
 /// Consecutive units that were removed, because later pieces have all their elements.
@@ -119,8 +137,8 @@ pub(crate) struct FlushRecord {
     pub(crate) schema_digest: [u8; 32],
     /// Whether the process that began the attempt wrote the stream.
     pub(crate) is_from_owner: bool,
-    /// True for the first stream of an attached handle, unless [`WriterState::Idle`] has counted that handle.
-    pub(crate) counts_writer: bool,
+    /// Unused. It keeps the encoding of format 5 and earlier.
+    pub(crate) legacy_flag: bool,
     pub(crate) piece_count: u32,
     pub(crate) summary: Summary,
     /// The footprints of `summary`.

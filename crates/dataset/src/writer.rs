@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochstore_client::{Array, Container, ContainerHandle, Error, Pool, ReadPosition, Result};
+use epochstore_protocol::draw_random_id;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attributes::FILL_VALUE_ATTRIBUTE;
 use crate::background::CommitWaiter;
-use crate::commit::Ownership;
+use crate::commit::{Ownership, UNKNOWN_WRITER_COUNT};
 use crate::fill_value::normalize_fill_attribute;
 use crate::format::{Schema, open_attempt_object};
 use crate::geometry::DecompositionCache;
@@ -116,14 +117,25 @@ impl CheckpointWriter {
         Self { shared: Arc::new(shared), _commit_waiter: None }
     }
 
-    /// Returns the handle for [`Self::attach`].
+    /// Returns the handle for [`Self::attach`]. Without [`Self::set_writer_count`], the attempt must then write every element
+    /// of its variables, and every variable of the latest checkpoint.
     pub fn export_handle(&self) -> WriterHandle {
+        let handle = self.prepare_handle();
+        if let Some(ownership) = self.shared.ownership.as_ref().filter(|_| !handle.options.has_writer_count) {
+            ownership.writer_count.store(UNKNOWN_WRITER_COUNT, Ordering::SeqCst);
+        }
+        handle
+    }
+
+    /// Returns the handle in advance, for a binding. That must call [`Self::export_handle`] before anything can attach.
+    #[doc(hidden)]
+    pub fn prepare_handle(&self) -> WriterHandle {
         let SharedWriter { attempt, incremental_access, .. } = *self.shared;
         let options = *self.shared.attach_options.get_or_init(|| self.build_attach_options(false));
         WriterHandle { container: self.get_container().export_handle(), attempt, incremental_access, options }
     }
 
-    /// Makes the commit fail unless at least `writer_count` writers have flushed, also those without any put. This handle
+    /// Makes the commit fail unless at least `writer_count` writers have closed, also those without any put. This handle
     /// is one writer, and each [`Self::attach`] creates another. Call it once, before [`Self::export_handle`].
     pub fn set_writer_count(&self, writer_count: NonZeroU32) -> Result<()> {
         match (&self.shared.ownership, self.shared.attach_options.set(self.build_attach_options(true))) {
@@ -137,18 +149,6 @@ impl CheckpointWriter {
             }
         }
         Ok(())
-    }
-
-    /// Makes every flush outside a block count as [`Self::close`], for an attached handle that is never closed.
-    pub fn mark_flushes_final(&self) {
-        self.shared.output.is_flush_final.store(true, Ordering::SeqCst);
-    }
-
-    /// Makes the handles that share `is_counted` one process, so that none hides a missing process in the writer count.
-    /// Call it before the first flush.
-    pub fn join_process(&self, is_counted: Arc<AtomicBool>) {
-        is_counted.fetch_or(!self.is_attached(), Ordering::SeqCst);
-        *self.shared.output.is_process_counted.lock() = is_counted;
     }
 
     /// Returns whether this handle joined an attempt that another one began.
@@ -228,19 +228,19 @@ impl CheckpointWriter {
         self.define_with_attributes(Vec::new(), attributes.to_vec()).await.map(drop)
     }
 
-    /// Makes the commit fail until this handle's next flush, as a put does. Call it before a long preparation of puts,
+    /// Makes the commit fail until this handle's next close, as a put does. Call it before a long preparation of puts,
     /// during which the process may die.
     pub async fn announce_puts(&self) -> Result<()> {
         self.shared.output.begin_call().await?.finish(Ok(()))
     }
 
-    /// Keeps flushes from counting this handle as finished, until a flush after the matching [`Self::exit_block`]. Blocks
-    /// nest. It sends no request, so call [`Self::announce_puts`] next. A commit waits up to 5 s for the exit.
+    /// Makes a close only flush until the matching [`Self::exit_block`], for threads that share this handle. Blocks nest.
+    /// It sends no request, so call [`Self::announce_puts`] next. A commit waits up to 5 s for the exit.
     pub fn enter_block(&self) {
         self.shared.output.block_count.fetch_add(1, Ordering::SeqCst);
     }
 
-    /// Ends a block of [`Self::enter_block`], if there is one. Flush afterwards.
+    /// Ends a block of [`Self::enter_block`], if there is one. Close an attached handle afterwards.
     pub fn exit_block(&self) {
         let _ = self
             .shared
@@ -260,11 +260,9 @@ impl CheckpointWriter {
     /// the attempt can commit. The commit continues if this call is cancelled, and every further call returns the same
     /// result.
     ///
-    /// It fails with [`Error::ConditionFailed`] if a writer is missing, has unflushed puts or has reported a failure, after
-    /// a rollback, and if a variable without a fill value has unwritten elements although the latest checkpoint that has it
-    /// wrote it completely. If a writer has not called [`Self::close`], the attempt must write every element of
-    /// every variable, including those of the latest checkpoint.
-    /// Any failure aborts the attempt.
+    /// It fails with [`Error::ConditionFailed`] if a writer is missing, has not called [`Self::close`] or has reported a
+    /// failure, after a rollback, and if a variable without a fill value has unwritten elements although the latest checkpoint
+    /// that has it wrote it completely. See also [`Self::export_handle`]. Any failure aborts the attempt.
     pub async fn commit(&self) -> Result<CheckpointInfo> {
         let result = self.spawn_commit().await?.await;
         self.get_ownership("commit")?.run.shared.job_id.mark_reported(self.shared.attempt.serial);
@@ -335,11 +333,17 @@ impl CheckpointWriter {
     /// attempt waits for the commit if it has started, and aborts the attempt unless that succeeded.
     pub async fn close(&self) -> Result<()> {
         if self.shared.ownership.is_none() {
-            self.mark_flushes_final();
-            return self.flush().await;
+            return self.close_as(Some(draw_random_id()?)).await;
         }
         let has_commit = self.shared.commit.lock().await.is_some();
         if has_commit { self.commit().await.map(drop) } else { self.abort().await }
+    }
+
+    /// Closes an attached handle, for a binding whose writers have several handles. Those with one `writer_id` are one writer
+    /// of the writer count, and `None` is no writer. A closed handle may write again, and must then be closed again.
+    pub async fn close_as(&self, writer_id: Option<u64>) -> Result<()> {
+        self.shared.decompositions.clear();
+        self.shared.output.flush_and_close(writer_id).await
     }
 
     async fn spawn_commit(&self) -> Result<PendingCommit> {
@@ -387,7 +391,7 @@ impl CheckpointWriter {
     fn get_ownership(&self, action: &str) -> Result<&Ownership> {
         self.shared.ownership.as_ref().ok_or_else(|| {
             Error::InvalidArgument(format!(
-                "only the process that began step {} can {action} it; flush instead",
+                "only the process that began step {} can {action} it; close instead",
                 self.get_step()
             ))
         })

@@ -254,7 +254,7 @@ int epochstore_begin_checkpoint(epochstore_handle run,
                                 const struct epochstore_selector *base,
                                 epochstore_handle *checkpoint);
 
-// Makes the commit fail unless at least `writer_count` handles, this one included, have flushed or closed, also those
+// Makes the commit fail unless at least `writer_count` handles, this one included, have closed, also those
 // without any put. The process that began the checkpoint calls it once, before epochstore_export_checkpoint().
 int epochstore_set_writer_count(epochstore_handle checkpoint, int64_t writer_count);
 
@@ -268,7 +268,8 @@ int epochstore_open_checkpoint(epochstore_handle run,
 int epochstore_get_step(epochstore_handle checkpoint, int64_t *step);
 
 // Stores in `buffer` what another process needs for epochstore_attach_checkpoint(), and its size in `length`. The
-// bytes contain no secret.
+// bytes contain no secret. Without epochstore_set_writer_count(), an exported attempt must write every element of its
+// variables, and every variable of the latest checkpoint.
 int epochstore_export_checkpoint(epochstore_handle checkpoint, void *buffer, size_t capacity, size_t *length);
 
 // Joins a checkpoint that another process exported, without any request to the pool. An attached reader is safe from
@@ -282,8 +283,7 @@ int epochstore_attach_checkpoint(epochstore_handle run,
 int epochstore_flush(epochstore_handle checkpoint);
 
 // Flushes, then makes the checkpoint complete, atomically over all processes and variables. Only the process that
-// began it can commit, after all others have closed their handles. If one has only flushed, every element of every
-// variable must be written. A repeated call returns the same result.
+// began it can commit, after all others have closed their handles. A repeated call returns the same result.
 int epochstore_commit(epochstore_handle checkpoint);
 
 // Starts epochstore_commit() in the background. Call that or epochstore_close() later for the result. The next

@@ -36,7 +36,7 @@ pub extern "C" fn epochstore_begin_checkpoint(
     })
 }
 
-/// Makes the commit fail unless at least `writer_count` handles, this one included, have flushed or closed, also those
+/// Makes the commit fail unless at least `writer_count` handles, this one included, have closed, also those
 /// without any put. The process that began the checkpoint calls it once, before epochstore_export_checkpoint().
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_set_writer_count(checkpoint: Handle, writer_count: i64) -> c_int {
@@ -79,7 +79,8 @@ pub extern "C" fn epochstore_get_step(checkpoint: Handle, step: Option<&mut Mayb
 }
 
 /// Stores in `buffer` what another process needs for epochstore_attach_checkpoint(), and its size in `length`. The
-/// bytes contain no secret.
+/// bytes contain no secret. Without epochstore_set_writer_count(), an exported attempt must write every element of its
+/// variables, and every variable of the latest checkpoint.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_export_checkpoint(
     checkpoint: Handle,
@@ -135,8 +136,7 @@ pub extern "C" fn epochstore_flush(checkpoint: Handle) -> c_int {
 }
 
 /// Flushes, then makes the checkpoint complete, atomically over all processes and variables. Only the process that
-/// began it can commit, after all others have closed their handles. If one has only flushed, every element of every
-/// variable must be written. A repeated call returns the same result.
+/// began it can commit, after all others have closed their handles. A repeated call returns the same result.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_commit(checkpoint: Handle) -> c_int {
     run_call(|| {

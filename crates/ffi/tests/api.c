@@ -209,6 +209,7 @@ static void test_attempts_and_retention(void) {
     epochstore_handle pending[3];
     for (int index = 0; index < 3; index++) {
         pending[index] = begin_checkpoint(run, 2 + index, &incremental);
+        CHECK_OK(epochstore_set_writer_count(pending[index], 2));
         rank = attach_checkpoint(other_run, pending[index]);
         CHECK(!put_element(rank, index, 20 + index) && !epochstore_close(rank));
         CHECK_OK(epochstore_start_commit(pending[index]));

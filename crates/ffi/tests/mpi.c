@@ -24,15 +24,15 @@ int main(int argc, char **argv) {
     int status = epochstore_put(checkpoint, "rank", &selection, EPOCHSTORE_INT32, &rank, sizeof rank, 0);
     CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, status), INVALID_ARGUMENT, "rank 2: invalid argument: start");
 
-    // Rank 0 commits alone, after the flush of rank 1 only.
+    // Rank 0 commits alone, after the close of rank 1 only.
     CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 2, NULL, &checkpoint));
     CHECK_ERROR(epochstore_set_writer_count(checkpoint, 0), INVALID_ARGUMENT, "writer_count=0 must be");
     CHECK_ERROR(epochstore_set_writer_count(checkpoint, 1), INVALID_ARGUMENT, "before it exports");
-    if (rank == 1) CHECK_OK(epochstore_flush(checkpoint));
+    if (rank == 1) CHECK_OK(epochstore_close(checkpoint));
     MPI_Barrier(comm);
     status = rank == 0 ? epochstore_commit(checkpoint) : EPOCHSTORE_OK;
-    CHECK_ERROR(epochstore_mpi_share_status(comm, status), INCOMPLETE, "only 2 writers have flushed");
-    epochstore_close(checkpoint);
+    CHECK_ERROR(epochstore_mpi_share_status(comm, status), INCOMPLETE, "only 2 writers have closed");
+    if (rank != 1) epochstore_close(checkpoint);
 
     // Another job takes the run over before the commit.
     CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 3, NULL, &checkpoint));

@@ -1,9 +1,7 @@
 //! Checkpoints that are being written, and their variables.
 
-use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use epochstore_client::{Bytes, Result};
 use epochstore_dataset::{CheckpointWriter, VariableWriter};
@@ -61,17 +59,12 @@ impl NativeWriter {
 
 #[pymethods]
 impl NativeWriter {
-    fn export_handle(&self) -> Vec<u8> {
-        self.0.export_handle().encode()
+    fn prepare_handle(&self) -> Vec<u8> {
+        self.0.prepare_handle().encode()
     }
 
-    fn join_process(&self) {
-        /// By process id and exported handle. It is locked only with the GIL, so no fork inherits the lock.
-        static COUNTED_FLAGS: Mutex<BTreeMap<AttemptKey, Arc<AtomicBool>>> = Mutex::new(BTreeMap::new());
-        type AttemptKey = (u32, Vec<u8>);
-        self.0.mark_flushes_final();
-        let mut flags = COUNTED_FLAGS.lock().unwrap_or_else(PoisonError::into_inner);
-        self.0.join_process(flags.entry((std::process::id(), self.export_handle())).or_default().clone());
+    fn mark_exported(&self) {
+        self.0.export_handle();
     }
 
     fn set_writer_count(&self, py: Python<'_>, writer_count: NonZeroU32) -> PyResult<()> {
@@ -135,6 +128,10 @@ impl NativeWriter {
 
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
         block_on(py, async || self.0.flush().await)
+    }
+
+    fn close_as(&self, py: Python<'_>, writer_id: Option<u64>) -> PyResult<()> {
+        block_on(py, async || self.0.close_as(writer_id).await)
     }
 
     fn start_commit(&self, py: Python<'_>) -> PyResult<NativeTask> {

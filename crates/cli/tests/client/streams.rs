@@ -76,6 +76,7 @@ async fn overlapping_puts_of_any_form_apply_in_the_order_of_their_flushes() {
     for (seed, shape) in (0..).zip([&[][..], &[900], &[37, 41], &[9, 10, 11, 3], &[120, 130, 140]]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let owner = run.begin_checkpoint(seed as i64, LATEST).await.unwrap();
+        owner.set_writer_count((1 + pools.len() as u32).try_into().unwrap()).unwrap();
         let ranks = pools.each_ref().map(|pool| attach_rank(pool, &owner));
         let definition = VariableDefinition { fill_value: Some(encode_words([7])), ..define_words(shape) };
         let mut model = vec![vec![7u32; shape.iter().product::<u64>() as usize]; VARIABLE_COUNT];
@@ -137,6 +138,7 @@ async fn a_directory_of_several_pages_finds_every_block_and_every_gap() {
     let (run, shape) = (create_run(&pool, "pages").await, [2 * EDGE, 3 * EDGE]);
     let write_blocks = async |step, choose_block: fn(u64) -> u64| {
         let owner = run.begin_checkpoint(step, LATEST).await?;
+        owner.set_writer_count((1 + (EDGE * EDGE) as u32).try_into().unwrap())?;
         let write_block = async |block: u64| {
             let (rank, slab) =
                 (attach_rank(&pool, &owner), Selection::new(&[block / EDGE * 2, block % EDGE * 3], &[2, 3]).into());
@@ -177,6 +179,7 @@ async fn declarations_of_different_ranks_merge_at_the_commit() {
         |text: &str| [Attribute { variable: None, name: "units".into(), value: AttributeValue::Text(text.into()) }];
 
     let owner = run.begin_checkpoint(1, LATEST).await.unwrap();
+    owner.set_writer_count(2.try_into().unwrap()).unwrap();
     let [first, second] = [attach_rank(&pool, &owner), attach_rank(&pool, &owner)];
     for name in ["z", "y", "x"] {
         owner.define_variable(name, define_words(&[1])).await.unwrap();

@@ -51,10 +51,11 @@ pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<
     for state in states {
         match state {
             WriterState::Accepting
-            | WriterState::InBlock
-            | WriterState::Idle
-            | WriterState::Unclosed
-            | WriterState::SharedProcess => {}
+            | WriterState::Closed(_)
+            | WriterState::LegacyInBlock
+            | WriterState::LegacyIdle
+            | WriterState::LegacyUnclosed
+            | WriterState::LegacySharedProcess => {}
             WriterState::Open => open_count += 1,
             WriterState::Failed(reason) => return Err(build_failure_error(step, &reason)),
             WriterState::Flushed(record) => flushed.records.push(record),

@@ -8,6 +8,7 @@
 //! | `overwrites`, `reclamation` | finds and frees the units that later puts have overwritten |
 //! | `string_overwrites` | finds the overwritten blobs of string variables |
 //! | `writers` | the stored state of each stream |
+//! | `closes` | the evidence that the writers have finished |
 //! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
 //! | `array` | puts of incremental variables |
 //! | `summary` | the regions of a stream, for its flush record |
@@ -16,6 +17,7 @@
 //! | `deferred` | the shards of the directories that exceed the commit's budget |
 
 mod array;
+mod closes;
 mod declarations;
 mod deferred;
 mod directory;
@@ -37,6 +39,7 @@ mod units;
 mod writers;
 
 pub(crate) use array::ArrayWriter;
+pub(crate) use closes::CloseSet;
 pub(crate) use declarations::Declarations;
 pub(crate) use deferred::build_index_shard;
 pub(crate) use merge::{merge_records, sort_flush_records};
@@ -44,4 +47,4 @@ pub(crate) use output::{AttachOptions, Output, OutputCall};
 pub(crate) use pages::write_streams;
 pub(crate) use string_overwrites::BlobLog;
 pub(crate) use units::PutData;
-pub(crate) use writers::{WriterTable, verify_writers};
+pub(crate) use writers::WriterTable;

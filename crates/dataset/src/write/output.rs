@@ -2,6 +2,7 @@
 //!
 //! To keep a rank that dies from leaving holes in a complete checkpoint, a stream is registered in the pool before any
 //! call adds to it. The flush replaces the registration with its record, and a commit is refused while any remains.
+//! A flush does not imply that the rank has finished: only its close does.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -12,6 +13,7 @@ use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use super::closes::{CLOSE_TIMEOUT, PendingClose};
 use super::overwrites::PieceLog;
 use super::queue::{FailureGuard, WriteQueue, create_queue};
 use super::reclamation::remove_units;
@@ -19,7 +21,7 @@ use super::summary::StreamSummary;
 use super::table::TableBuilder;
 use super::tickets::TicketLog;
 use super::units::{PutData, UnitWriter};
-use super::writers::{BLOCK_EXIT_TIMEOUT, StateWriter};
+use super::writers::StateWriter;
 use crate::VariableDefinition;
 use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
 use crate::geometry::{Strides, Target};
@@ -42,20 +44,12 @@ pub(crate) struct Output {
     pub(super) queue: Arc<WriteQueue>,
     states: StateWriter,
     is_closed: AtomicBool,
-    /// Whether the attempt has a writer count, so that even a flush without any earlier call must be recorded.
+    /// Whether the attempt has a writer count, so that even a close without any earlier call must be recorded.
     has_writer_count: bool,
-    /// Whether the commit counts this handle as a writer already.
-    is_counted: AtomicBool,
     /// The count of the blocks that have been entered and not left.
     pub(crate) block_count: AtomicUsize,
-    /// The stream beside whose record [`WriterState::InBlock`] is stored. It changes only under the lock of `stream`.
-    block_stream: parking_lot::Mutex<Option<Stream>>,
-    /// Likewise for [`WriterState::Unclosed`].
-    unclosed_stream: parking_lot::Mutex<Option<Stream>>,
-    /// Whether a flush outside a block means that the handle has finished its puts.
-    pub(crate) is_flush_final: AtomicBool,
-    /// Whether any handle of this process has been counted as a writer of the attempt.
-    pub(crate) is_process_counted: parking_lot::Mutex<Arc<AtomicBool>>,
+    /// It changes only under the lock of `stream`.
+    pending_close: parking_lot::Mutex<PendingClose>,
     /// The pieces of all streams so far. It changes only under the lock of `stream`.
     pieces: Arc<parking_lot::Mutex<PieceLog>>,
     /// A call holds the lock until all its parts are queued, so that a flush sees all of them or none.
@@ -88,7 +82,7 @@ impl Output {
     pub(crate) fn new(object: Object, step: i64, attach_options: Option<AttachOptions>) -> Arc<Self> {
         let is_owner = attach_options.is_none();
         let AttachOptions { marker_epoch, has_writer_count } = attach_options.unwrap_or_default();
-        let (is_closed, block_count, block_stream, stream) = Default::default();
+        let (is_closed, block_count, pending_close, stream) = Default::default();
         let copy_bytes_max = object.get_container().get_pool().get_session().get_options().put_buffer_bytes;
         Arc::new(Self {
             states: StateWriter { object: object.clone(), marker_epoch },
@@ -98,12 +92,8 @@ impl Output {
             queue: create_queue(step, copy_bytes_max),
             is_closed,
             has_writer_count,
-            is_counted: is_owner.into(),
             block_count,
-            block_stream,
-            unclosed_stream: Default::default(),
-            is_flush_final: is_owner.into(),
-            is_process_counted: Default::default(),
+            pending_close,
             pieces: Arc::default(),
             stream,
         })
@@ -143,15 +133,29 @@ impl Output {
 
     /// Waits until every earlier call is durable. The work continues if this future is dropped.
     pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
-        let mut slot = self.stream.clone().lock_owned().await;
-        let is_uncounted = self.has_writer_count && !self.is_counted.load(Ordering::SeqCst);
-        let is_closing = self.is_flush_final.load(Ordering::SeqCst) && self.unclosed_stream.lock().is_some();
-        if slot.is_some() || is_uncounted || is_closing || self.block_stream.lock().is_some() {
+        self.run_flush(self.stream.clone().lock_owned().await, false).await
+    }
+
+    /// Flushes, and records that this attached handle has finished. Inside a block, the record is left to a later call.
+    pub(crate) async fn flush_and_close(self: &Arc<Self>, writer_id: Option<u64>) -> Result<()> {
+        let slot = self.stream.clone().lock_owned().await;
+        if let Some(writer_id) = writer_id.filter(|_| self.has_writer_count) {
+            self.pending_close.lock().set_writer_id(writer_id);
+        }
+        self.run_flush(slot, !self.is_owner && self.block_count.load(Ordering::SeqCst) == 0).await
+    }
+
+    async fn run_flush(
+        self: &Arc<Self>,
+        mut slot: OwnedMutexGuard<Option<OpenStream>>,
+        is_closing: bool,
+    ) -> Result<()> {
+        if slot.is_some() || (is_closing && !self.pending_close.lock().is_empty()) {
             let (output, guard, stream) = (self.clone(), self.queue.create_guard(), slot.take());
             // The lock is held until the last ticket is drawn, so that the next stream's tickets are higher.
             let call = OutputCall { guard, stream: slot };
             // The queue reports a failure, also if the task is cancelled.
-            let _ = tokio::spawn(async move { call.finish(output.queue_flush(stream).await) }).await;
+            let _ = tokio::spawn(async move { call.finish(output.queue_flush(stream, is_closing).await) }).await;
         } else {
             drop(slot);
         }
@@ -166,10 +170,10 @@ impl Output {
         result
     }
 
-    /// Fails unless all blocks of this handle are left within [`BLOCK_EXIT_TIMEOUT`].
+    /// Fails unless all blocks of this handle are left within [`CLOSE_TIMEOUT`].
     pub(crate) async fn wait_for_blocks(&self) -> Result<()> {
         // Counting the delays excludes any time for which the process is suspended.
-        for _ in 0..BLOCK_EXIT_TIMEOUT.as_millis() / BLOCK_POLL_INTERVAL.as_millis() {
+        for _ in 0..CLOSE_TIMEOUT.as_millis() / BLOCK_POLL_INTERVAL.as_millis() {
             if self.block_count.load(Ordering::SeqCst) == 0 {
                 return Ok(());
             }
@@ -209,58 +213,23 @@ impl Output {
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone());
         match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets, pieces: self.pieces.clone() }) {
-            Some(old_stream) => self.finish_stream(old_stream).await,
+            Some(old_stream) => self.finish_stream(old_stream, false).await,
             None => Ok(()),
         }
     }
 
     /// Queues the writes of a flush. The caller holds the lock from which it has taken `stream`.
-    async fn queue_flush(&self, stream: Option<OpenStream>) -> Result<()> {
+    async fn queue_flush(&self, stream: Option<OpenStream>, is_closing: bool) -> Result<()> {
         if let Some(stream) = stream {
-            self.finish_stream(stream).await?;
-        } else if self.has_writer_count && !self.is_counted.swap(true, Ordering::SeqCst) {
-            let (states, stream) = (self.states.clone(), self.allocate_stream()?);
-            let handle_states = self.add_handle_states(&stream, true);
-            self.queue.start_write(None, async move |_| {
-                states.store_record(&stream, &WriterState::Idle, &[], &handle_states).await
-            })?;
+            return self.finish_stream(stream, is_closing).await;
         }
-        if let Some(stream) = self.unclosed_stream.lock().take_if(|_| self.is_flush_final.load(Ordering::SeqCst)) {
-            let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
-            self.queue.start_write(None, async move |_| {
-                earlier_writes.await?;
-                states.remove_unclosed_state(&stream).await;
-                Ok(())
-            })?;
-        }
-        let Some(stream) = self.block_stream.lock().take_if(|_| !self.is_in_block()) else { return Ok(()) };
+        let (close, last_stream) = self.pending_close.lock().take_record();
+        let stream = last_stream.map_or_else(|| self.allocate_stream(), Ok)?;
         let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            states.remove_block_state(&stream).await
+            states.store_close(&stream, close).await
         })
-    }
-
-    /// Returns the states of this handle to store beside the record of `stream`, and remembers where they are.
-    fn add_handle_states(&self, stream: &Stream, counts_writer: bool) -> Vec<WriterState> {
-        let is_shared =
-            counts_writer && self.has_writer_count && self.is_process_counted.lock().swap(true, Ordering::SeqCst);
-        let mut states = Vec::from_iter(is_shared.then_some(WriterState::SharedProcess));
-        for (state, is_needed, location) in [
-            (WriterState::InBlock, self.is_in_block(), &self.block_stream),
-            (WriterState::Unclosed, !self.is_flush_final.load(Ordering::SeqCst), &self.unclosed_stream),
-        ] {
-            let mut location = location.lock();
-            if is_needed && location.is_none() {
-                *location = Some(stream.clone());
-                states.push(state);
-            }
-        }
-        states
-    }
-
-    fn is_in_block(&self) -> bool {
-        !self.is_owner && self.block_count.load(Ordering::SeqCst) > 0
     }
 
     /// Queues the removal of overwritten units, if `unit_count` have been written since the last search. The later pieces
@@ -284,7 +253,11 @@ impl Output {
     }
 
     /// Queues the end of the stream, and its record, which is written once all earlier writes are durable.
-    async fn finish_stream(&self, OpenStream { mut units, table, tickets, .. }: OpenStream) -> Result<()> {
+    async fn finish_stream(
+        &self,
+        OpenStream { mut units, table, tickets, .. }: OpenStream,
+        is_closing: bool,
+    ) -> Result<()> {
         self.queue.check_failure()?;
         let schema = compress_record(table.get_schema());
         let (tickets, piece_count) = (tickets.finish(), table.get_piece_count() as u32);
@@ -315,17 +288,18 @@ impl Output {
             },
             schema_digest: compute_digest(&schema),
             is_from_owner: self.is_owner,
-            counts_writer: !self.is_counted.swap(true, Ordering::SeqCst),
+            legacy_flag: false,
             piece_count,
             summary,
             footprints,
             spill,
         };
-        let handle_states = self.add_handle_states(&units.stream, record.counts_writer);
+        self.pending_close.lock().add_stream(&units.stream);
+        let close = is_closing.then(|| self.pending_close.lock().take_record().0);
         let (states, stream, earlier_writes) = (self.states.clone(), units.stream, self.queue.wait_for_writes());
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            states.store_record(&stream, &WriterState::Flushed(record.into()), &schema, &handle_states).await
+            states.store_record(&stream, record, &schema, close).await
         })
     }
 }

@@ -109,6 +109,7 @@ pub async fn write_phases(
     let modes = &[InOrder, Shuffled, AtFirstPut, Opened, Attached][..if owner_mode == AtFirstPut { 3 } else { 5 }];
     let common_mode = *[Some(owner_mode), modes.choose(random).copied(), None].choose(random).unwrap();
     let irregularity = *[0.0, 0.0, 0.02, 0.2].choose(random).unwrap();
+    owner.set_writer_count((rank_count as u32).try_into().unwrap())?;
     let mut ranks = Vec::new();
     for index in 0..rank_count {
         let (checkpoint, mode) = if index == 0 {

@@ -188,7 +188,7 @@ async fn put_after_the_commit_is_refused_also_while_an_older_attempt_is_open() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
     let older = run.begin_checkpoint(1, Latest).await.unwrap();
-    let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
+    let checkpoint = begin_with_writers(&run, 2, 2).await;
     let rank = attach_rank(&cluster, &checkpoint).await;
     let row = define_row(&rank, "row", false).await.make_synchronous();
     put_element(&row, 0, 1).await.unwrap();

@@ -202,23 +202,20 @@ async fn attempt_that_begins_during_a_commit_defines_the_first_incremental_varia
     for earlier_name in ["other", "row"] {
         let cluster = start_cluster(5);
         let run = start_job(&cluster).await;
-        let first = run.begin_checkpoint(1, Latest).await.unwrap();
-        // The commit runs until this rank leaves its block.
+        let first = begin_with_writers(&run, 1, 2).await;
+        // The commit runs until this rank closes.
         let slow_rank = attach_rank(&cluster, &first).await;
-        slow_rank.mark_flushes_final();
-        slow_rank.enter_block();
         put_element(&define_row(&slow_rank, earlier_name, false).await.make_synchronous(), 1, 1).await.unwrap();
         first.start_commit().await.unwrap();
 
-        let second = run.begin_checkpoint(2, Latest).await.unwrap();
+        let second = begin_with_writers(&run, 2, 2).await;
         let rank = attach_rank(&cluster, &second).await;
-        rank.mark_flushes_final();
         assert_eq!(list_steps(&run).await, [(1, false), (2, false)]);
-        slow_rank.exit_block();
-        let (row, flush_result) = futures::join!(define_row(&rank, "row", true), slow_rank.flush());
+        let (row, flush_result) = futures::join!(define_row(&rank, "row", true), slow_rank.close());
         let snapshot = flush_result.and(first.commit().await).unwrap().snapshot.unwrap();
         assert_eq!(count_arrays(&run, &ReadPosition::Epoch(snapshot.epoch)).await, 0);
         put_element(&row.make_synchronous(), 2, 2).await.unwrap();
+        rank.close().await.unwrap();
         put_element(&define_row(&second, "row", true).await, 3, 2).await.unwrap();
         if earlier_name == "row" {
             assert_error(second.commit().await, "did not store it as incremental");

@@ -30,6 +30,12 @@ async fn start_job(cluster: &TemporaryCluster) -> Run {
     Run::new(Pool::connect(cluster.get_pool_path()).await.unwrap().open_container("storm").await.unwrap())
 }
 
+async fn begin_with_writers(run: &Run, step: i64, writer_count: u32) -> CheckpointWriter {
+    let checkpoint = run.begin_checkpoint(step, Latest).await.unwrap();
+    checkpoint.set_writer_count(NonZeroU32::new(writer_count).unwrap()).unwrap();
+    checkpoint
+}
+
 /// Joins `checkpoint` through a connection of its own, as another rank does.
 async fn attach_rank(cluster: &TemporaryCluster, checkpoint: &CheckpointWriter) -> CheckpointWriter {
     let handle = WriterHandle::decode(&checkpoint.export_handle().encode()).unwrap();

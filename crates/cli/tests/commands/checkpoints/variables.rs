@@ -56,7 +56,7 @@ async fn stepped_puts_and_gets_match_a_model() {
 async fn halos_scalars_strings_and_attributes_round_trip() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
-    let checkpoint = run.begin_checkpoint(-7, Latest).await.unwrap();
+    let checkpoint = begin_with_writers(&run, -7, 2).await;
     let rank = attach_rank(&cluster, &checkpoint).await;
     let define =
         async |name, data_type, shape| rank.define_variable(name, VariableDefinition::new(data_type, shape)).await;
@@ -159,7 +159,7 @@ async fn fill_value_attribute_declares_the_fill_value_in_the_type_of_the_variabl
         name: "_FillValue".into(),
         value: AttributeValue::Array { data_type, shape: vec![], bytes: bytes.into() },
     };
-    let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+    let checkpoint = begin_with_writers(&run, 1, 2).await;
     let rank = attach_rank(&cluster, &checkpoint).await;
     let set_fill = async |variable, value: i64| {
         rank.set_attributes(&[build_attribute(variable, DataType::Int64, &value.to_le_bytes())]).await

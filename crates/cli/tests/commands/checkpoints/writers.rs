@@ -32,13 +32,11 @@ async fn commit_requires_the_writer_count_and_counts_each_handle_once() {
 }
 
 #[tokio::test]
-async fn commit_waits_for_a_flushed_rank_to_leave_its_block() {
+async fn commit_waits_for_a_flushed_rank_to_close() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
-    let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+    let checkpoint = begin_with_writers(&run, 1, 2).await;
     let rank = attach_rank(&cluster, &checkpoint).await;
-    rank.mark_flushes_final();
-    rank.enter_block();
     for index in 0..2 {
         put_element(&define_row(&rank, "row", false).await, index, 1).await.unwrap();
         rank.flush().await.unwrap();
@@ -46,11 +44,10 @@ async fn commit_waits_for_a_flushed_rank_to_leave_its_block() {
     let fenced = run.get_container().with_fence_token(run.list_checkpoints().await.unwrap()[0].id);
     checkpoint.start_commit().await.unwrap();
     while fenced.open_object(ObjectId(1)).unwrap().put(b"dkey", b"akey", "").await.is_ok() {}
-    // This suspends the whole job, which has one thread, for longer than the commit waits for a block.
+    // This suspends the whole job, which has one thread, for longer than the commit waits for a close.
     std::thread::sleep(std::time::Duration::from_secs(6));
     assert_eq!(list_steps(&run).await, [(1, false)]);
-    rank.exit_block();
-    rank.flush().await.unwrap();
+    rank.close().await.unwrap();
     checkpoint.commit().await.unwrap();
     assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [1, 1, FILL, FILL]);
 }
@@ -93,33 +90,51 @@ async fn rollback_does_not_reopen_a_committed_overlapping_attempt() {
 }
 
 #[tokio::test]
-async fn variable_may_lose_elements_only_if_all_ranks_have_closed() {
+async fn rank_that_has_written_every_element_must_close_after_its_last_flush() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
-    for (length, is_closed, is_accepted) in [
-        (3, false, false),
-        (4, false, true),
-        (2, false, false),
-        (0, false, false),
-        (2, true, true),
-        (3, false, false),
-        (0, true, true),
-    ] {
-        let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
-        checkpoint.set_writer_count(NonZeroU32::new(2).unwrap()).unwrap();
+    let mut attempts = Vec::new();
+    for (step, (writer_count, has_earlier_close)) in (1..).zip([(0, false), (2, false), (2, true)]) {
+        let checkpoint = match writer_count {
+            0 => run.begin_checkpoint(step, Latest).await.unwrap(),
+            _ => begin_with_writers(&run, step, writer_count).await,
+        };
+        let rank = attach_rank(&cluster, &checkpoint).await;
+        let row = define_row(&rank, "row", false).await;
+        if has_earlier_close {
+            rank.close().await.unwrap();
+        }
+        row.put(&Selection::from(0..4).into(), &[1; 4], &Dense).await.unwrap();
+        rank.flush().await.unwrap();
+        attempts.push((checkpoint, rank));
+    }
+    let results = futures::future::join_all(attempts.iter().map(|(checkpoint, _)| checkpoint.commit())).await;
+    for (result, (_, rank)) in results.into_iter().zip(&attempts) {
+        assert_error(result, "no close has followed 1 flushes");
+        assert!(matches!(rank.close().await, Err(Error::Fenced { .. })));
+    }
+    assert_eq!(count_latest_data(&run).await, 0);
+}
+
+#[tokio::test]
+async fn shared_attempt_may_lack_elements_only_with_a_writer_count() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for (length, has_count) in [(3, false), (4, false), (2, false), (0, false), (2, true), (3, false), (0, true)] {
+        let checkpoint = match has_count {
+            true => begin_with_writers(&run, 1, 2).await,
+            false => run.begin_checkpoint(1, Latest).await.unwrap(),
+        };
         define_row(&checkpoint, "row", false).await;
         let rank = attach_rank(&cluster, &checkpoint).await;
-        rank.flush().await.unwrap();
         for index in 0..length {
             put_element(&define_row(&rank, "row", false).await, index, 1).await.unwrap();
             rank.flush().await.unwrap();
         }
-        if is_closed {
-            rank.close().await.unwrap();
-        }
-        match is_accepted {
+        rank.close().await.unwrap();
+        match has_count || length == 4 {
             true => drop(checkpoint.commit().await.unwrap()),
-            false => assert_error(checkpoint.commit().await, "1 ranks have died after a flush"),
+            false => assert_error(checkpoint.commit().await, "without a writer_count"),
         }
         rank.close().await.unwrap();
     }
@@ -127,7 +142,7 @@ async fn variable_may_lose_elements_only_if_all_ranks_have_closed() {
 }
 
 #[tokio::test]
-async fn unclosed_rank_cannot_omit_a_variable_or_continue_an_incremental_one() {
+async fn shared_attempt_without_a_writer_count_cannot_omit_a_variable_or_continue_an_incremental_one() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
     commit_element(&run, 1, 0, true).await;
@@ -138,7 +153,7 @@ async fn unclosed_rank_cannot_omit_a_variable_or_continue_an_incremental_one() {
         for index in u64::from(name == "row")..4 {
             put_element(&variable, index, 2).await.unwrap();
         }
-        rank.flush().await.unwrap();
+        rank.close().await.unwrap();
         assert_error(checkpoint.commit().await, expected_text);
     }
 }
@@ -147,16 +162,13 @@ async fn unclosed_rank_cannot_omit_a_variable_or_continue_an_incremental_one() {
 async fn checkpoint_lacks_the_attempt_that_begins_during_its_commit() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
-    let first = run.begin_checkpoint(1, Latest).await.unwrap();
+    let first = begin_with_writers(&run, 1, 2).await;
     let rank = attach_rank(&cluster, &first).await;
-    rank.mark_flushes_final();
-    rank.enter_block();
     put_element(&define_row(&rank, "row", false).await.make_synchronous(), 0, 1).await.unwrap();
     first.start_commit().await.unwrap();
     let second = run.begin_checkpoint(2, Latest).await.unwrap();
     put_element(&define_row(&second, "row", false).await.make_synchronous(), 0, 2).await.unwrap();
-    rank.exit_block();
-    rank.flush().await.unwrap();
+    rank.close().await.unwrap();
     let position = ReadPosition::Epoch(first.commit().await.unwrap().snapshot.unwrap().epoch);
     let object = open_attempt_object(&run, run.list_checkpoints().await.unwrap()[1].id);
     assert!(object.list_dkeys(&Default::default(), &position).await.unwrap().keys.is_empty());

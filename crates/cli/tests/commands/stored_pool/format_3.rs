@@ -133,6 +133,7 @@ pub async fn write_checkpoints(container: &Container) {
         let incremental = checkpoint.define_variable("incremental", definition).await.unwrap();
         incremental.put(&Selection::new(&[step as u64], &[1]).into(), &[step as u8], &Dense).await.unwrap();
         if step == 3 {
+            checkpoint.set_writer_count(NonZeroU32::new(1 + RANK_COUNT as u32).unwrap()).unwrap();
             let attach_writer = || CheckpointWriter::attach(container.get_pool(), checkpoint.export_handle()).unwrap();
             try_join_all((0..RANK_COUNT).map(|rank| write_rank(attach_writer(), rank))).await.unwrap();
             // Only its ticket orders this put after that of rank 0.

@@ -1,6 +1,7 @@
 //! A job of three rank processes that writes checkpoints.
 
 use std::cell::RefMut;
+use std::num::NonZeroU32;
 use std::rc::Rc;
 
 use epochstore_client::{Error, Pool, Result, Selection};
@@ -22,7 +23,7 @@ const FIELD_VARIABLE: &str = "field";
 const ORDERED_VARIABLE: &str = "ordered";
 /// Some ranks write their blocks, and the others are those of the base.
 const INCREMENTAL_VARIABLE: &str = "incremental";
-const OMITTED_FLUSH_PROBABILITY: f64 = 0.03;
+const OMITTED_CLOSE_PROBABILITY: f64 = 0.03;
 /// A rank that computes between its puts gives rollbacks, deletions and other jobs time to overtake it.
 const COMPUTATION_PROBABILITY: f64 = 0.05;
 
@@ -54,8 +55,8 @@ impl Job {
         let attempt = self.begin_attempt(has_incremental_variable).await?;
         let result = attempt.write_variables(has_incremental_variable).await;
         match result {
-            Ok(is_flushed) => {
-                let has_late_rank = is_flushed && self.world.is_fault_phase.get() && self.world.draw_bool(0.5);
+            Ok(is_finished) => {
+                let has_late_rank = is_finished && self.world.is_fault_phase.get() && self.world.draw_bool(0.5);
                 attempt.commit_with_late_rank(has_late_rank).await
             }
             Err(error) => self.processes[0].run_operation(attempt.writers[0].abort()).await.and(Err(error)),
@@ -74,11 +75,10 @@ impl Job {
         let foreign_steps = world.ledger.borrow().list_foreign_steps(process.id);
         let selector = base.as_ref().map_or(CheckpointSelector::Latest, |base| CheckpointSelector::Id(base.id));
         let mut writers = vec![process.run_operation(self.run.begin_checkpoint(step as i64, selector)).await?];
+        writers[0].set_writer_count(NonZeroU32::new(RANK_COUNT as u32).expect("a job has ranks"))?;
         for (process, pool) in self.processes.iter().zip(&self.pools).skip(1) {
             writers.push(process.call_function(|| CheckpointWriter::attach(pool, writers[0].export_handle()))?);
         }
-        // The ledger takes each flush for the end of a rank's part, as Python's workers do.
-        writers.iter().for_each(CheckpointWriter::mark_flushes_final);
         let attempts = &mut world.ledger.borrow_mut().attempts;
         foreign_steps.into_iter().for_each(|step| attempts[step].is_fenced = true);
         let inherited = base.and_then(|base| attempts[base.step as usize].contents.get(INCREMENTAL_VARIABLE).cloned());
@@ -98,7 +98,7 @@ impl Drop for Job {
 }
 
 impl OpenAttempt<'_> {
-    /// Fails if the job must abort. Returns false if a registered rank has not flushed: the job then commits anyway,
+    /// Fails if the job must abort. Returns false if a registered rank has not closed: the job then commits anyway,
     /// which must either fail or give a complete checkpoint.
     async fn write_variables(&self, has_incremental_variable: bool) -> Result<bool> {
         let Job { world, processes, .. } = self.job;
@@ -110,11 +110,11 @@ impl OpenAttempt<'_> {
                 (has_incremental_variable && (rank == 0 || !self.has_base || world.draw_bool(0.5)))
                     .then_some(INCREMENTAL_VARIABLE),
             );
-            let is_flushed = rank == 0 || !world.is_fault_phase.get() || !world.draw_bool(OMITTED_FLUSH_PROBABILITY);
-            if !is_flushed {
-                self.get_record().obstacle = Some("it was committed although a rank had not flushed");
+            let is_finished = rank == 0 || !world.is_fault_phase.get() || !world.draw_bool(OMITTED_CLOSE_PROBABILITY);
+            if !is_finished {
+                self.get_record().obstacle = Some("it was committed although a rank had not closed");
             }
-            self.write_blocks(rank, &names, rank, is_flushed).await.map(|()| is_flushed)
+            self.write_blocks(rank, &names, rank, is_finished).await.map(|()| is_finished)
         };
         let results = join_all((0..RANK_COUNT).map(write_rank)).await;
         results[0].clone()?;
@@ -157,7 +157,7 @@ impl OpenAttempt<'_> {
     }
 
     /// Has `rank` put `block` of each variable in `names`.
-    async fn write_blocks(&self, rank: usize, names: &[&str], block: usize, is_flushed: bool) -> Result<()> {
+    async fn write_blocks(&self, rank: usize, names: &[&str], block: usize, is_finished: bool) -> Result<()> {
         let (world, writer, start) = (&self.job.world, &self.writers[rank], block * BLOCK_LENGTH);
         let elements = (start..start + BLOCK_LENGTH).map(|index| ((self.step + 1) << 16 | rank << 12 | index) as u32);
         for &name in names {
@@ -171,6 +171,7 @@ impl OpenAttempt<'_> {
         let bytes: Vec<_> = elements.flat_map(u32::to_le_bytes).collect();
         let (slab, is_fenced) =
             (Selection::new(&[start as u64], &[BLOCK_LENGTH as u64]).into(), self.get_record().is_fenced);
+        let has_flush = world.draw_bool(0.5);
         let write = async {
             for &name in names {
                 let variable = writer.define_variable(name, define_variable(name)).await.map_err(|error| match error {
@@ -182,10 +183,20 @@ impl OpenAttempt<'_> {
                 });
                 variable?.put(&slab, &bytes, &MemoryLayout::Dense).await?;
             }
-            if is_flushed { writer.flush().await } else { Ok(()) }
+            if is_finished && writer.is_attached() {
+                // A close after a flush is a write of its own.
+                if has_flush {
+                    writer.flush().await?;
+                }
+                writer.close().await
+            } else if is_finished || has_flush {
+                writer.flush().await
+            } else {
+                Ok(())
+            }
         };
         let result = self.job.processes[rank].run_operation(write).await;
-        if is_fenced && is_flushed {
+        if is_fenced && is_finished {
             assert!(result.is_err(), "checkpoint {}: a flush succeeded after a newer job had taken over", self.step);
             world.count_event("flush refused after a takeover");
         }

@@ -1,0 +1,124 @@
+//! The evidence that an attempt's writers have finished: each handle's [`CloseRecord`]s, and the commit's check of them.
+
+use std::time::Duration;
+
+use epochstore_client::{Error, Result, Stream};
+use epochstore_protocol::Backoff;
+
+use super::WriterTable;
+use crate::format::{CloseRecord, WriterState};
+
+/// How long a commit waits for the close of a writer that has flushed. A barrier between the flush and the close releases
+/// that writer and the committing process at the same time.
+pub(super) const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_DELAY_MIN: Duration = Duration::from_millis(1);
+const POLL_DELAY_MAX: Duration = Duration::from_millis(250);
+
+/// What the next close of an attached handle must record.
+#[derive(Default)]
+pub(super) struct PendingClose {
+    record: CloseRecord,
+    last_stream: Option<Stream>,
+    has_writer_id: bool,
+}
+
+impl PendingClose {
+    pub(super) fn add_stream(&mut self, stream: &Stream) {
+        self.record.stream_count += 1;
+        self.last_stream = Some(stream.clone());
+    }
+
+    /// Only the first `writer_id` of a handle is recorded.
+    pub(super) fn set_writer_id(&mut self, writer_id: u64) {
+        if !std::mem::replace(&mut self.has_writer_id, true) {
+            self.record.writer_id = Some(writer_id);
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.record == CloseRecord::default()
+    }
+
+    /// Returns the record to store, and the last stream that it closes.
+    pub(super) fn take_record(&mut self) -> (CloseRecord, Option<Stream>) {
+        (std::mem::take(&mut self.record), self.last_stream.take())
+    }
+}
+
+/// The closes of an attempt whose streams are final.
+pub(crate) struct CloseSet {
+    /// The count of the streams of attached handles.
+    stream_count: u64,
+    closes: Vec<CloseRecord>,
+}
+
+impl CloseSet {
+    pub(crate) fn from_states(states: &[WriterState]) -> Self {
+        let streams =
+            states.iter().filter(|state| matches!(state, WriterState::Flushed(record) if !record.is_from_owner));
+        Self {
+            stream_count: streams.count() as u64,
+            closes: states.iter().filter_map(WriterState::find_close).collect(),
+        }
+    }
+
+    /// Fails unless every stream is closed within [`CLOSE_TIMEOUT`], and `writer_count` writers, the owner included, have
+    /// closed by then. It sends no request if every stream is closed already.
+    pub(crate) async fn verify_writers(mut self, writers: &WriterTable, writer_count: u32, step: i64) -> Result<()> {
+        // The sum of the delays excludes failovers, and any time for which the job is suspended.
+        let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
+        while self.count_closed_streams() < self.stream_count && wait_duration < CLOSE_TIMEOUT {
+            let delay = backoff.take_mean_delay();
+            tokio::time::sleep(delay).await;
+            wait_duration += delay;
+            self.closes = writers.load_closes().await?;
+        }
+        match self.describe_defect(writer_count) {
+            Some(defect) => Err(Error::ConditionFailed(format!("step {step} cannot commit: {defect}"))),
+            None => Ok(()),
+        }
+    }
+
+    fn count_closed_streams(&self) -> u64 {
+        self.closes.iter().map(|close| close.stream_count).fold(0, u64::saturating_add)
+    }
+
+    fn describe_defect(&self, writer_count: u32) -> Option<String> {
+        let closed_stream_count = self.count_closed_streams();
+        let closed_writer_count =
+            1 + foldhash::HashSet::from_iter(self.closes.iter().filter_map(|close| close.writer_id)).len();
+        if closed_stream_count < self.stream_count {
+            Some(format!(
+                "no close has followed {} flushes: a rank has died, or must close its handle or leave its `with` block \
+                 before the commit",
+                self.stream_count - closed_stream_count
+            ))
+        } else if closed_stream_count > self.stream_count {
+            Some(format!("its ranks made {closed_stream_count} flushes, but the pool has only {}", self.stream_count))
+        } else {
+            (closed_writer_count < writer_count as usize).then(|| {
+                format!(
+                    "writer_count={writer_count}, but only {closed_writer_count} writers have closed; a Python process \
+                     counts once, when it leaves a `with` block or calls close()"
+                )
+            })
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closes_must_match_the_streams_and_the_writer_count() {
+        let closes = [(2, Some(7)), (1, Some(7)), (1, None), (0, Some(8))];
+        let closes = closes.map(|(stream_count, writer_id)| CloseRecord { stream_count, writer_id });
+        let describe_defect =
+            |stream_count, writer_count| CloseSet { stream_count, closes: closes.into() }.describe_defect(writer_count);
+        assert_eq!(describe_defect(4, 3), None);
+        assert!(describe_defect(4, 4).unwrap().contains("only 3 writers"));
+        assert!(describe_defect(5, 3).unwrap().contains("no close has followed 1 flushes"));
+        assert!(describe_defect(3, 3).unwrap().contains("the pool has only 3"));
+    }
+}
