@@ -1,4 +1,4 @@
-"""At an upgrade, a server must not take its own disk out of service because its provisional-use record cannot be replaced.
+"""At an upgrade, a server must not take its own disk out of service because that is full and was attached to another host.
 
 The second disks of three servers have one free block each, and are attached to the wrong hosts. Those refuse them, and they are returned.
 The control leaves two free blocks. It needs EPOCHSTORE_FORMAT_3_BINARY.

@@ -1,7 +1,7 @@
 """At an upgrade, two servers that have refused each other's disks must not adopt them after a restart.
 
 All disks but the first are exchanged between two servers, which are restarted as by the systemd unit. The disks are then returned.
-With MOVED_DISK_COUNT=2, a refusal is recorded for only one disk. With 1, each server takes the other's uptime for a verification.
+With MOVED_DISK_COUNT=1 they run for 90 s, which must not count as a verification either.
 The control moves no disk. It needs EPOCHSTORE_FORMAT_3_BINARY.
 Promise: OP11. Kind: an operator's mistake, with no failure of a server or disk.
 """

@@ -28,6 +28,11 @@ impl DecodedReplica {
         self.result.as_ref().map_or(&[], |replica| &replica.configuration.replicas)
     }
 
+    /// Returns `None` if the replica is invalid.
+    pub fn get_index(&self) -> Option<&GroupIndex> {
+        self.result.as_ref().ok().map(|replica| &replica.state.index)
+    }
+
     /// Returns this replica's image with `index` instead of its own. Benchmarks build large states with it.
     pub fn replace_index(self, index: GroupIndex) -> Result<Rope> {
         let mut replica = self.result?;

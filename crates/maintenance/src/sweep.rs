@@ -26,6 +26,7 @@ use epochstore_protocol::{
     CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, ServerInstance, StripeScope, Threshold,
     define_threshold,
 };
+use epochstore_session::Session;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -324,18 +325,18 @@ pub(crate) async fn classify_copies(
     scope: StripeScope,
     copies: &[CopyId],
 ) -> Result<(Vec<CopyId>, Vec<CopyId>)> {
-    classify_holder_copies(context, scope, context.instance, copies).await
+    classify_holder_copies(&context.session, scope, context.instance, copies).await
 }
 
 /// Like [`classify_copies`], as if `holder` had `copies`.
 pub(crate) async fn classify_holder_copies(
-    context: &Context,
+    session: &Session,
     scope: StripeScope,
     holder: ServerInstance,
     copies: &[CopyId],
 ) -> Result<(Vec<CopyId>, Vec<CopyId>)> {
     let request = GroupRequest::FindGarbage { container: scope.container, holder, copies: copies.to_vec() };
-    match context.session.call_group(scope.group, request).await? {
+    match session.call_group(scope.group, request).await? {
         GroupReply::Garbage { garbage, undecided } => Ok((garbage, undecided)),
         reply => Err(Error::Malformed(format!("group {} answered FindGarbage with {reply:?}", scope.group))),
     }

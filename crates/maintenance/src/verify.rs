@@ -7,6 +7,7 @@ use epochstore_protocol::{
     ContainerId, Error, FragmentId, FragmentRequest, PoolRequest, Response, Result, ServerId, StripeLocation,
     StripeScope,
 };
+use epochstore_session::Session;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use smallvec::SmallVec;
@@ -64,7 +65,7 @@ async fn find_missing(
     if fragments.is_empty() {
         return Ok(());
     }
-    for fragment in fetch_missing_fragments(context, scope, holder, fragments).await? {
+    for fragment in fetch_missing_fragments(&context.session, scope, holder, fragments).await? {
         group.record_damage((scope.container, fragment.stripe), holder);
     }
     Ok(())
@@ -72,13 +73,13 @@ async fn find_missing(
 
 /// Returns those of `fragments` that `holder` lacks.
 pub(crate) async fn fetch_missing_fragments(
-    context: &Context,
+    session: &Session,
     scope: StripeScope,
     holder: ServerId,
     fragments: Vec<FragmentId>,
 ) -> Result<Vec<FragmentId>> {
     let request = FragmentRequest::FindMissing(fragments);
-    match context.session.call_holder(holder, scope, request, SmallVec::new()).await?.response {
+    match session.call_holder(holder, scope, request, SmallVec::new()).await?.response {
         Response::Fragments(missing) => Ok(missing),
         response => Err(create_response_error(holder, &response)),
     }

@@ -12,6 +12,7 @@ mod assignment;
 mod domains;
 mod extension;
 mod hash;
+mod home;
 mod initial;
 mod layout;
 mod slow_servers;
@@ -22,6 +23,7 @@ use std::sync::{Arc, OnceLock};
 use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, StripeId};
 
 use crate::hash::{choose_index, hash_bytes, hash_words};
+pub use crate::home::HomePlacement;
 pub use crate::layout::GroupLayout;
 use crate::table::PreferenceTable;
 

@@ -59,7 +59,7 @@ fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 /// Returns the records that precede any damage, and none if the file does not exist or is damaged below its watermark.
-pub fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let contents = match retry_on_resource_exhaustion(|| fs::read(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(|error| convert_io_error(path, error))?,
@@ -105,7 +105,7 @@ pub fn probe_directory(directory: &Path) -> Result<()> {
 }
 
 /// Returns whether `error` is `ENOSPC` or `EDQUOT`.
-pub fn is_out_of_space(error: &io::Error) -> bool {
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
@@ -144,31 +144,11 @@ pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io
     Ok(file)
 }
 
-/// Replaces `path` durably with a file whose only record is `value`.
-///
-/// That is atomic unless the file system has no space for the spare. An existing file is then overwritten in place, and a torn
-/// write leaves it without a record.
-pub fn write_record_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    let contents = encode_file(value);
-    match replace_file(path, &contents, 0) {
-        Err(error) if is_out_of_space(&error) && path.exists() => {
-            let file = retry_on_resource_exhaustion(|| File::options().write(true).open(path))?;
-            overwrite_file(&file, &contents).and_then(|()| file.sync_data())
-        }
-        result => result.map(drop),
-    }
-}
-
 /// Writes `contents` at offset 0, and zeros over the rest of `file`.
 fn overwrite_file(file: &File, contents: &[u8]) -> io::Result<()> {
     let mut padded = contents.to_vec();
     padded.resize(contents.len().max(file.metadata()?.len() as usize), 0);
     file.write_all_at(&padded, 0)
-}
-
-/// Removes `path` and its spare durably, if they exist.
-pub fn remove_record_file(path: &Path) -> io::Result<()> {
-    remove_file(&get_spare_path(path)).and_then(|()| remove_file(path))
 }
 
 /// Removes `path` durably, if it exists.

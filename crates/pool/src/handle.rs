@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_protocol::{
     Catalog, CatalogUsage, Error, HistoryStamp, MapVersion, PoolMap, PoolReply, PoolRequest, ReplicaSummary, Result,
-    ServerId, ServerInstance, SharedClock, SlowEvidence, UpdateAttempt, decode,
+    ServerInstance, SharedClock, SlowEvidence, UpdateAttempt, decode,
 };
 use epochstore_transport::Credential;
 use tokio::runtime::Handle;
@@ -63,11 +63,10 @@ impl PoolNodeOptions {
         Ok(registration::load_publication(self)?.map.map(|map| (map.version, has_log, move_count)))
     }
 
-    /// Returns the lineage of the map in `directory`, and this server's id in it. It writes nothing.
-    pub fn read_stored_identity(&self) -> Result<Option<(u64, ServerId)>> {
+    /// Returns the lineage of the map in `directory`, and that map, which lists this server. It writes nothing.
+    pub fn read_stored_map(&self) -> Result<Option<(u64, Arc<PoolMap>)>> {
         let publication = registration::load_publication(self)?;
-        let entry = publication.map.as_ref().and_then(|map| map.find_server(&self.advertised_address));
-        Ok(entry.map(|(server, _)| (publication.stamp.lineage, server)))
+        Ok(publication.map.map(|map| (publication.stamp.lineage, map)))
     }
 }
 

@@ -30,7 +30,7 @@ mod upgrade;
 mod view;
 
 pub use directory::{copy_node_files, find_foreign_entry, has_node_files, remove_node_files};
-pub use files::{is_out_of_space, probe_directory, read_records, remove_record_file, write_record_file};
+pub use files::probe_directory;
 pub use format::{DirectoryHistory, StoredData};
 pub use handle::{PoolNode, PoolNodeOptions};
 pub use speed::{ServerCounters, SpeedSource};

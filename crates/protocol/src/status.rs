@@ -58,6 +58,8 @@ pub enum DeviceState {
     },
     /// It serves its fragments and index replicas, but new fragments go to the server's other devices.
     Slow(SlowEvidence),
+    /// It may be another server's, so it only serves reads.
+    Unverified,
 }
 
 /// One of a server's devices.

@@ -27,6 +27,9 @@ pub struct ServerArguments {
     /// A data directory whose contents move to the others, so that its device can be removed
     #[arg(long = "draining-directory", value_name = "DIR")]
     draining_directories: Vec<PathBuf>,
+    /// Declare that a data directory which names no owner is this server's, and admit writes to it without a proof
+    #[arg(long = "adopt", value_name = "DIR")]
+    adopted_directories: Vec<PathBuf>,
     /// The TCP and UDP address to bind [default: 127.0.0.1:7400]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -87,6 +90,7 @@ fn build_config(arguments: ServerArguments) -> Result<ServerConfig> {
     if !arguments.draining_directories.is_empty() {
         config.draining_directories = arguments.draining_directories;
     }
+    config.adopted_directories = arguments.adopted_directories;
     config.key_file = arguments.key_file.unwrap_or(config.key_file);
     config.listen = arguments.listen.unwrap_or(config.listen);
     config.advertise = arguments.advertise.or(config.advertise);

@@ -32,6 +32,9 @@ pub struct ServerConfig {
     /// Directories whose contents the server copies to `directories`, so that their devices can be removed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub draining_directories: Vec<PathBuf>,
+    /// Directories that the operator declares to be this server's. A file cannot set it, because it would apply to later disks.
+    #[serde(skip)]
+    pub adopted_directories: Vec<PathBuf>,
     /// The TCP and UDP address to bind.
     #[serde(default = "get_default_listen_address")]
     pub listen: SocketAddr,
@@ -63,6 +66,10 @@ fn get_default_metrics_address() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 0).into()
 }
 
+fn is_same_directory(left: &Path, right: &Path) -> bool {
+    left.canonicalize().is_ok_and(|left| right.canonicalize().is_ok_and(|right| left == right))
+}
+
 /// Parses a byte count such as `4096`, `64k` or `8GiB`. Every unit is a power of 1024.
 pub fn parse_size(text: &str) -> Result<u64> {
     parse_size::Config::new().with_binary().parse_size(text).map_err(|error| {
@@ -90,6 +97,7 @@ impl ServerConfig {
             key_file,
             directories,
             draining_directories: Vec::new(),
+            adopted_directories: Vec::new(),
             listen: get_default_listen_address(),
             advertise: None,
             seeds: Vec::new(),
@@ -157,6 +165,18 @@ impl ServerConfig {
         self.directories.iter().chain(&self.draining_directories)
     }
 
+    /// Returns whether `adopted_directories` lists `directory`, under any path.
+    pub(crate) fn is_adopted(&self, directory: &Path) -> bool {
+        self.adopted_directories.iter().any(|adopted| is_same_directory(adopted, directory))
+    }
+
+    /// Returns `key` with this server's seeds, for a client that runs before the registration.
+    pub(crate) fn add_seeds(&self, key: &PoolFile) -> PoolFile {
+        let mut key = key.clone();
+        key.servers.extend(self.seeds.iter().cloned());
+        key
+    }
+
     /// Checks the relations between the settings.
     pub fn validate(&self) -> Result<()> {
         if !(1..=TARGET_COUNT_MAX).contains(&self.directories.len()) {
@@ -169,6 +189,13 @@ impl ServerConfig {
         if let Some(path) = self.iter_directories().find(|path| !distinct_paths.insert(*path)) {
             return Err(Error::InvalidArgument(format!(
                 "{} is listed more than once in directories and draining_directories",
+                path.display()
+            )));
+        }
+        let is_listed = |path: &Path| self.iter_directories().any(|directory| is_same_directory(directory, path));
+        if let Some(path) = self.adopted_directories.iter().find(|path| !is_listed(path)) {
+            return Err(Error::InvalidArgument(format!(
+                "--adopt {} must name an existing one of directories and draining_directories",
                 path.display()
             )));
         }

@@ -162,6 +162,9 @@ impl DataPlane {
         let conditions = self.selector.list_conditions();
         let is_open = |&index: &usize| conditions[index].health.get_access() == Access::Open;
         for (index, device) in devices.iter_mut().enumerate() {
+            if conditions[index].is_unverified {
+                device.state = DeviceState::Unverified;
+            }
             if let Some(cause) = conditions[index].health.describe_fault() {
                 device.state = DeviceState::Failed { cause };
             }

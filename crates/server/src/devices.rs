@@ -11,21 +11,20 @@ mod inventory_reports;
 mod monitor;
 mod ownership;
 mod pool_directory;
-mod provisional_use;
 mod recovery;
 mod replicas;
 mod salvage;
 mod selection;
 mod shortage;
+mod stored_indexes;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use epochstore_pool::PoolNodeOptions;
-use epochstore_protocol::{
-    DeviceState, DeviceStatus, Error, PoolId, RecoveredReplica, Result, SlowEvidence, StorageStatus,
-};
+use epochstore_protocol::{DeviceState, DeviceStatus, Error, RecoveredReplica, Result, SlowEvidence, StorageStatus};
 use epochstore_storage::{Target, TargetOptions};
+use epochstore_transport::PoolFile;
 use parking_lot::Mutex;
 
 use self::condition::DeviceHealth;
@@ -103,14 +102,14 @@ impl Devices {
     /// device that uses them from now on.
     pub(crate) fn open(
         config: &ServerConfig,
-        pool: PoolId,
+        key: &PoolFile,
         failed: &[DeviceStatus],
         create_node_options: impl Fn(&Device) -> PoolNodeOptions,
     ) -> Result<RecoveredDevices, Failure> {
         let is_usable = |directory: &&PathBuf| !contains_directory(failed, directory);
         let create_options = |directory: &PathBuf| TargetOptions {
             directory: directory.clone(),
-            pool,
+            pool: key.credential.claims.pool,
             server_address: Some(config.get_advertised_address()),
             capacity_bytes: config.capacity,
         };
@@ -142,12 +141,9 @@ impl Devices {
             failed,
             space_shortage: Arc::default(),
         };
-        let ownership =
-            Ownership::verify_devices(&devices, &replicas, config.get_advertised_address(), &create_node_options)?;
-        let pool_device_index =
-            pool_directory::select_device(&devices, &ownership.provisional_indexes, create_node_options)?;
-        let (replicas, replica_moves) =
-            replicas::distribute_replicas(&devices, replicas, &ownership.unverified_indexes);
+        let ownership = Ownership::verify_devices(&devices, &replicas, config, key, &create_node_options)?;
+        let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;
+        let (replicas, replica_moves) = replicas::distribute_replicas(&devices, replicas);
         Ok(RecoveredDevices { devices, replicas, replica_moves, pool_device_index, ownership })
     }
 

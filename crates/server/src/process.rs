@@ -69,7 +69,7 @@ fn run_without_devices(config: &ServerConfig, key: &PoolFile, failed: &[DeviceSt
     let create_options = |device: &Device| create_node_options(config, key, device, Vec::new());
     let mut salvage = Salvage::new(config, key);
     let recovered = loop {
-        match Devices::open(config, key.credential.claims.pool, failed, create_options) {
+        match Devices::open(config, key, failed, create_options) {
             Err(failure) if salvage.replace_unreadable_file(&failure.error) => {}
             result => break result?,
         }
@@ -159,11 +159,13 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         plane.monitor_speed(service.link.wait().await.clone());
         let maintenance = plane.maintenance.clone();
         service.set_data_plane(plane);
-        ownership.verify_fragments(&devices, &node, &maintenance).await?;
-        Ok(devices.delete_duplicates().await)
+        tokio::select! {
+            Err(error) = ownership.verify_fragments(&devices, &node, &maintenance) => Err(error),
+            never = devices.delete_duplicates() => Ok(never),
+        }
     };
     tokio::select! {
-        Err(error) = start_data_plane => Err(error),
+        Err(error) = start_data_plane => Err(error.into()),
         error = devices.monitor_health(&node) => Err(error.into()),
         never = devices.move_pool_files(&node, pool_device_index) => match never {},
         never = devices.monitor_space(&node, &key.credential) => match never {},

@@ -25,6 +25,7 @@ use crate::inventory::Inventory;
 use crate::log::{RecoveredLog, write_summary};
 use crate::options::TargetOptions;
 use crate::owner::{has_expected_owner, read_owner_file, verify_owner};
+use crate::read_only::WritePermission;
 use crate::reader::{READ_BYTES_MAX, Reader};
 use crate::scan::{SegmentScan, scan_segment};
 use crate::segments::{FreeSegment, Location, SegmentPin};
@@ -45,8 +46,7 @@ pub struct Recovered {
     pub replicas: Vec<RecoveredReplica>,
     /// Whether the directory had no file of another directory.
     pub was_consistent: bool,
-    /// Whether a file named this server, even if the segments had another identity.
-    pub was_server_named: bool,
+    pub write_permission: WritePermission,
 }
 
 /// A segment file with a valid header.
@@ -189,10 +189,14 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         stored_superblock.map_or_else(|| create_superblock(options, &headers, listing.foreign_name), Ok)?;
     check_identity(superblock.identity, options)?;
     superblock.owner = verify_owner(&owner_records, superblock.identity, options)?;
-    let superblock_file = SuperblockFile::create(disk, superblock.clone())?;
-    if is_superblock_new {
-        disk.claim_directory()?;
-    }
+    // A file that names this server suffices, even if misplaced segments have given the directory another identity.
+    let is_unnamed = options.server_address.is_some() && !has_expected_owner(&owner_records, options);
+    let write_permission = WritePermission::new(is_unnamed && headers.iter().any(Option::is_some));
+    let (superblock_file, contents) = (SuperblockFile::open(disk, superblock.clone())?, superblock.clone());
+    write_permission.write_or_defer(disk, move |disk| {
+        SuperblockFile::create(disk, contents)?;
+        if is_superblock_new { disk.claim_directory() } else { Ok(()) }
+    })?;
 
     let was_consistent = headers.iter().flatten().all(|header| header.identity == superblock.identity)
         && owner_records.iter().all(|record| record.identity == superblock.identity);
@@ -200,6 +204,7 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
     let mut recovery = Recovery {
         disk,
         reader,
+        write_permission: &write_permission,
         inventory: Inventory::default(),
         parts: HashMap::default(),
         fragments: HashMap::default(),
@@ -229,13 +234,13 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         last_segment,
         next_slot: listing.segments.iter().map(|&(slot, _)| slot.saturating_add(1)).max().unwrap_or(0),
     };
-    let was_server_named = has_expected_owner(&owner_records, options);
-    Ok(Recovered { inventory, log, states, replicas, was_consistent, was_server_named })
+    Ok(Recovered { inventory, log, states, replicas, was_consistent, write_permission })
 }
 
 struct Recovery<'a> {
     disk: &'a Disk,
     reader: &'a Reader,
+    write_permission: &'a WritePermission,
     inventory: Inventory,
     /// The slot and entry of the newest copy of each part of the live lineages, by lineage and index.
     parts: HashMap<(u64, u32), (u32, DataEntry)>,
@@ -251,7 +256,8 @@ impl Recovery<'_> {
             tracing::warn!(path = %path.display(), "ignoring the contents of a segment of another target");
         }
         if !is_segment_size_valid(file_bytes) {
-            return self.disk.remove_file(FileId::Segment(pin.get_slot()));
+            let id = FileId::Segment(pin.get_slot());
+            return self.write_permission.write_or_defer(self.disk, move |disk| disk.remove_file(id));
         }
         // An invalid header may be a torn one or an erasure that is not durable, so it is erased again.
         let free = FreeSegment { pin, segment_bytes: file_bytes as u32, is_erased: false, freed_at: Instant::now() };
@@ -304,11 +310,16 @@ impl Recovery<'_> {
         let span = Span::from_bounds(0, segment.file_bytes.min(segment_bytes.into()) as u32);
         let scan =
             scan_segment(&read_long_span(self.reader, &segment.pin, span).await?, &segment.header, durable_offset);
-        let file = self.disk.open_for_writing(FileId::Segment(segment.pin.get_slot()), segment.file_bytes)?;
-        if segment.is_complete() {
-            write_summary(self.disk, &file, segment_bytes, salt, &scan.entries)?;
+        let (id, file_bytes) = (FileId::Segment(segment.pin.get_slot()), segment.file_bytes);
+        let entries = segment.is_complete().then(|| scan.entries.clone());
+        self.write_permission.write_or_defer(self.disk, move |disk| {
+            let file = disk.open_for_writing(id, file_bytes)?;
+            entries.map_or(Ok(()), |entries| write_summary(disk, &file, segment_bytes, salt, &entries))?;
+            disk.sync_file(&file)
+        })?;
+        if self.write_permission.is_read_only() {
+            self.disk.sync_file(&self.disk.open_for_reading(id)?)?;
         }
-        self.disk.sync_file(&file)?;
         Ok(scan)
     }
 

@@ -15,6 +15,7 @@ use crate::disk::{Disk, FileSystemSpace};
 use crate::format::DirectoryOwner;
 use crate::inventory::{Inventory, RecordRelocation};
 use crate::options::Tuning;
+use crate::read_only::WritePermission;
 use crate::reader::Reader;
 use crate::replica_queue::ReplicaRequest;
 use crate::space::Space;
@@ -46,6 +47,7 @@ pub struct Shared {
     pub disk: Arc<Disk>,
     pub reader: Reader,
     pub access: AccessState,
+    pub write_permission: WritePermission,
     /// The writer stores it before its next batch.
     pub owner: Mutex<Option<DirectoryOwner>>,
     pub inventory: Mutex<Inventory>,
@@ -79,6 +81,7 @@ impl Shared {
         disk: Arc<Disk>,
         reader: Reader,
         inventory: Inventory,
+        write_permission: WritePermission,
         capacity_bytes: Option<u64>,
         tuning: Tuning,
     ) -> Result<Self> {
@@ -88,6 +91,7 @@ impl Shared {
             disk,
             reader,
             access: AccessState::default(),
+            write_permission,
             owner: Mutex::default(),
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),

@@ -48,7 +48,6 @@ pub struct Target {
     pub(crate) shared: Arc<Shared>,
     directory_id: u64,
     was_consistent: bool,
-    was_server_named: bool,
     pub(crate) includes_detached_fragments: bool,
     read_budget: Arc<Semaphore>,
     _writer: Arc<WriterHandle>,
@@ -76,7 +75,8 @@ impl Target {
     /// Creates or recovers a target, and returns its intact replicas in ascending order. This blocks on the disk.
     ///
     /// It refuses a directory that is in use, belongs to another pool, has a later format version, or holds
-    /// only foreign files. Damage is never an error, but a failed read is. Deleted fragments may reappear.
+    /// only foreign files. Damage is never an error, but a failed read is. Deleted fragments may reappear. A directory
+    /// with a log that names no owner is [read-only](Self::is_read_only) at first.
     pub fn open(options: TargetOptions) -> Result<(Self, Vec<RecoveredReplica>)> {
         Self::open_with_tuning(options, Tuning::default())
     }
@@ -96,7 +96,14 @@ impl Target {
         let reader = Reader::new(Arc::clone(&disk), tuning.is_io_uring_enabled)?;
         // `open` may be called inside a tokio task, whose cooperative budget must not suspend recovery.
         let recovered = pollster::block_on(tokio::task::unconstrained(recover_target(&disk, &reader, options)))?;
-        let shared = Arc::new(Shared::new(disk, reader, recovered.inventory, options.capacity_bytes, tuning)?);
+        let shared = Arc::new(Shared::new(
+            disk,
+            reader,
+            recovered.inventory,
+            recovered.write_permission,
+            options.capacity_bytes,
+            tuning,
+        )?);
         let directory_id = recovered.log.superblock.superblock.identity.directory_id;
         shared.owner.lock().clone_from(&recovered.log.superblock.superblock.owner);
         let log = Log::new(Arc::clone(&shared), recovered.log);
@@ -111,7 +118,6 @@ impl Target {
             read_budget: Arc::new(Semaphore::new(QUEUED_READ_COUNT_MAX)),
             directory_id,
             was_consistent: recovered.was_consistent,
-            was_server_named: recovered.was_server_named,
             includes_detached_fragments: false,
             shared,
         };
@@ -200,6 +206,9 @@ impl Target {
             return Err(Error::InvalidArgument(format!(
                 "a fragment must have 1 to {STORED_FRAGMENT_BYTES_MAX} bytes, got {length}"
             )));
+        }
+        if self.is_read_only() {
+            return Err(Error::Unavailable(format!("the owner of {} is unverified", self.shared.disk.path.display())));
         }
         let mut first_attempt_at = None;
         loop {
@@ -319,6 +328,9 @@ impl Target {
 
     /// Deletes each fragment unless it is stored under a higher generation. A restart may undo this.
     pub fn delete_copies(&self, scope: StripeScope, copies: &[CopyId]) {
+        if self.is_read_only() {
+            return;
+        }
         let mut inventory = self.shared.inventory.lock();
         copies.iter().for_each(|&copy| inventory.remove_record(Record::Fragment { scope, copy }));
         drop(inventory);
@@ -327,6 +339,9 @@ impl Target {
 
     /// Deletes all fragments of a container. A restart may undo this.
     pub fn delete_container(&self, container: ContainerId) {
+        if self.is_read_only() {
+            return;
+        }
         let scopes = self.shared.inventory.lock().fragments.list_scopes();
         for scope in scopes.into_iter().filter(|scope| scope.container == container) {
             // The lock is released after each page.
@@ -363,7 +378,7 @@ impl Target {
     /// Durably records that the stored copy of a fragment, if any, is damaged, until it is stored again or deleted.
     /// After an error, a restart may forget that.
     pub async fn record_damage(&self, scope: StripeScope, fragment: FragmentId) -> Result<()> {
-        if !self.shared.inventory.lock().mark_damaged(scope, fragment) {
+        if !self.shared.inventory.lock().mark_damaged(scope, fragment) || self.is_read_only() {
             return Ok(());
         }
         let (sender, receiver) = oneshot::channel();
@@ -435,7 +450,7 @@ impl Target {
     /// Reads all replicas, and returns those whose stored bytes are damaged. A new checkpoint repairs one.
     /// It also starts to replace the superblock, the head, and each segment whose header or summary is damaged.
     pub async fn verify_replicas(&self) -> Vec<ReplicaKey> {
-        if self.is_open() { scrub::verify_replicas(&self.shared).await } else { Vec::new() }
+        if self.is_writable() { scrub::verify_replicas(&self.shared).await } else { Vec::new() }
     }
 
     /// Returns whether records still have to be moved out of segments that [`Self::verify_replicas`] found damaged.
@@ -464,15 +479,13 @@ impl Target {
         self.was_consistent
     }
 
-    /// Returns whether a file named this server when the target was opened. With misplaced segments, it then still has no owner.
-    pub fn was_server_named(&self) -> bool {
-        self.was_server_named
-    }
-
     /// Returns the space and I/O counters. `available_bytes` is what client fragments may still use.
     pub fn get_status(&self) -> StorageStatus {
         let space = self.shared.get_space();
-        let (available_bytes, log_level) = (space.get_available_bytes(Priority::Client), space.get_log_level());
+        let (available_bytes, log_level) = match self.is_read_only() {
+            true => (0, UsageLevel::Available),
+            false => (space.get_available_bytes(Priority::Client), space.get_log_level()),
+        };
         let is_full = available_bytes <= STORED_FRAGMENT_BYTES_MAX as u64 || log_level > UsageLevel::Available;
         let counters = &self.shared.disk.counters;
         let inventory = self.shared.inventory.lock();
@@ -499,7 +512,7 @@ impl Target {
 
     /// Returns how urgently old versions should be dropped: moderately below 40% available, severely below 15%.
     pub fn get_retention_pressure(&self) -> RetentionPressure {
-        if self.is_open() { self.shared.get_space().get_retention_pressure() } else { RetentionPressure::None }
+        if self.is_writable() { self.shared.get_space().get_retention_pressure() } else { RetentionPressure::None }
     }
 
     /// Returns which commits the groups with a replica on this target may still admit.

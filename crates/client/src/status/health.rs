@@ -61,6 +61,9 @@ pub(super) fn list_problems(reports: &[ServerStatus], catalog_usage: &[CatalogUs
                 _ => None,
             })
         }),
+        describe_problem("device of unverified owner; return it to its server, or start with --adopt DIR", |report| {
+            describe_devices(report, |state| (*state == DeviceState::Unverified).then(|| "read-only".to_owned()))
+        }),
         describe_problem("slow server", |report| report.slow_evidence.map(|evidence| evidence.to_string())),
         describe_problem("slow device", |report| {
             describe_devices(report, |state| match state {

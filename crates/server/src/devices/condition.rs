@@ -47,7 +47,7 @@ pub(crate) enum WritePreference {
 pub(crate) struct DeviceCondition {
     pub(crate) health: DeviceHealth,
     pub(crate) is_slow: bool,
-    /// It may be another server's, and would take new data along when it is returned.
+    /// It may be another server's, so it is read-only.
     pub(crate) is_unverified: bool,
     /// How often its fragments have disappeared or reappeared.
     pub(crate) inventory_change_count: u64,
@@ -56,7 +56,8 @@ pub(crate) struct DeviceCondition {
 impl DeviceCondition {
     pub(crate) fn get_preference(&self) -> WritePreference {
         match self.health {
-            DeviceHealth::Healthy if !self.is_slow && !self.is_unverified => WritePreference::Preferred,
+            _ if self.is_unverified => WritePreference::Unusable,
+            DeviceHealth::Healthy if !self.is_slow => WritePreference::Preferred,
             DeviceHealth::Healthy | DeviceHealth::Recovering(_) => WritePreference::Avoided,
             _ => WritePreference::Unusable,
         }

@@ -65,6 +65,8 @@ impl Drain {
     /// Starts over whenever a destination loses fragments. Leaders do not rebuild those, because the source still has them.
     async fn run_passes(self: Arc<Self>) {
         let (mut receiver, destination_count) = (self.selector.watch_conditions(), self.destinations.len());
+        // Another server's fragments would be swept from the destinations, and the source be reported as removable.
+        _ = receiver.wait_for(|_| !self.source.target.is_read_only()).await;
         loop {
             let change_count = count_changes(&receiver.borrow()[..destination_count]);
             let run_pass = async {

@@ -16,10 +16,12 @@ use super::inventory_reports::count_changes;
 const CONCURRENT_COPY_COUNT_MAX: usize = 16;
 
 impl Devices {
-    /// Makes a pass after the start, and whenever a device's fragments have disappeared or reappeared.
+    /// Makes a pass after the start, and whenever a device is verified or its fragments have disappeared or reappeared.
     pub(crate) async fn delete_duplicates(&self) -> Infallible {
-        let (mut conditions, targets) = (self.selector.watch_conditions(), self.list_active_targets());
+        let mut conditions = self.selector.watch_conditions();
+        let iter_verified = || self.active.iter().map(|device| &device.target).filter(|target| !target.is_read_only());
         loop {
+            let targets = Vec::from_iter(iter_verified());
             let change_count = count_changes(&conditions.borrow());
             for (index, target) in targets.iter().enumerate().skip(1) {
                 for scope in target.list_scopes() {
@@ -35,7 +37,11 @@ impl Devices {
                     copies.for_each_concurrent(CONCURRENT_COPY_COUNT_MAX, check_copy).await;
                 }
             }
-            _ = conditions.wait_for(|conditions| count_changes(conditions) != change_count).await;
+            _ = conditions
+                .wait_for(|conditions| {
+                    count_changes(conditions) != change_count || iter_verified().count() != targets.len()
+                })
+                .await;
         }
     }
 }

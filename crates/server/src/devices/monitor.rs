@@ -31,7 +31,7 @@ const AVOIDANCE_DURATION_MIN: Duration = Duration::from_secs(4);
 const AVOIDANCE_DURATION_MAX: Duration = Duration::from_secs(1024);
 
 impl Devices {
-    /// Returns the last failure once all active devices have failed.
+    /// Returns the last failure once all active devices of verified owner have failed.
     pub(crate) async fn monitor_health(&self, node: &PoolNode) -> Error {
         let monitor_device = async |index, device: &Device| {
             let pool_directory = device.get_pool_directory();
@@ -44,7 +44,9 @@ impl Devices {
             log_failure(&device.directory, &error);
             self.selector.set_health(index, DeviceHealth::Failed(error.clone()));
             let mut conditions = self.selector.list_conditions().into_iter().take(self.active.len());
-            if !conditions.all(|condition| matches!(condition.health, DeviceHealth::Failed(_))) {
+            if !conditions
+                .all(|condition| condition.is_unverified || matches!(condition.health, DeviceHealth::Failed(_)))
+            {
                 std::future::pending::<()>().await;
             }
             error

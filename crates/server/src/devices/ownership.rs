@@ -2,27 +2,34 @@
 //!
 //! A target refuses another server's address by itself. This module compares what needs several directories, or the pool:
 //! the lineage, which tells apart two pools with the same key, the history, which a restored backup discards, and the
-//! owner of a directory that names none.
+//! owner of a directory that names none. Such a directory is *unverified* and read-only until its pool files, its index
+//! replicas or its indexed fragments prove that it is this server's, or the operator declares it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use epochstore_group::DecodedReplica;
 use epochstore_maintenance::Maintenance;
-use epochstore_pool::{DirectoryHistory, PoolNode, PoolNodeOptions, StoredData, find_foreign_entry, has_node_files};
-use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId, ServerState};
+use epochstore_pool::{DirectoryHistory, PoolNode, PoolNodeOptions, StoredData, find_foreign_entry};
+use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId};
+use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::{DirectoryOwner, TargetOptions, read_directory_format};
+use epochstore_transport::PoolFile;
 use futures::future::try_join_all;
+use tokio::sync::oneshot;
 
-use super::provisional_use::ProvisionalUse;
+use super::stored_indexes::StoredIndexes;
 use super::{Device, Devices, Failure};
-use crate::config::POOL_DIRECTORY_NAME;
+use crate::config::{POOL_DIRECTORY_NAME, ServerConfig};
 
 /// An owner names this many of the last branches of the pool's history. They take half of the superblock.
 const OWNER_BRANCH_COUNT: usize = 128;
-/// A server that has run for this long is not being restarted after each refusal of a disk.
-const STABLE_UPTIME: Duration = Duration::from_secs(60);
+/// Release 0.5.0 created this file before it stored pool files or replicas in an unverified directory. They then prove nothing.
+const PROVISIONAL_USE_FILE_NAME: &str = "provisional-use";
+/// How long a server without a verified directory waits for an answer of the pool.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+const QUERY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What the open directories say about their owner.
 pub(crate) struct Ownership {
@@ -31,37 +38,29 @@ pub(crate) struct Ownership {
     has_stored_map: bool,
     /// For each directory that names no owner, the servers that all of its index replicas name.
     possible_owners: Vec<(PathBuf, BTreeSet<ServerId>)>,
-    /// The open devices with fragments whose owner neither a file nor their index replicas identify.
-    pub(super) unverified_indexes: Vec<usize>,
-    /// The open devices that can still prove to be another server's: the unverified ones, and those whose index replicas can
-    /// be checked only after the registration.
-    pub(super) provisional_indexes: Vec<usize>,
-    /// [`ProvisionalUse::suspected_owners`] by the index of the device.
-    suspected_owners: BTreeMap<usize, BTreeSet<ServerId>>,
 }
 
 impl Ownership {
-    /// Compares the open devices, given with their `replicas`, and records the [`ProvisionalUse`] of each that needs it.
+    /// Compares the open devices, given with their `replicas`, and enables writes to those that are proven to be this server's.
+    /// Fails unless that leaves a writable active device.
     pub(super) fn verify_devices(
         devices: &Devices,
         replicas: &[Vec<RecoveredReplica>],
-        address: String,
+        config: &ServerConfig,
+        key: &PoolFile,
         create_node_options: impl Fn(&Device) -> PoolNodeOptions,
     ) -> Result<Self, Failure> {
         let (mut lineages, mut possible_owners) = (Vec::new(), Vec::new());
         let mut format_obstacle = devices.failed.first().map(|failed| format!("{} has failed", failed.directory));
-        let (mut stored_server, mut histories) = (None, BTreeSet::new());
-        let (mut unverified_indexes, mut unnamed_devices) = (Vec::new(), Vec::new());
-        let mut suspected_owners = BTreeMap::new();
-        for (index, (device, replicas)) in devices.iter_open().zip(replicas).enumerate() {
+        let (mut stored_map, mut histories) = (None, BTreeSet::new());
+        let (mut unverified, mut decoded_replicas) = (Vec::new(), Vec::new());
+        for (device, replicas) in devices.iter_open().zip(replicas) {
             let Device { directory, target } = device;
-            let record = ProvisionalUse::recover_record(device, &address)?;
-            suspected_owners.extend(record.as_ref().map(|record| (index, record.suspected_owners.clone())));
-            let identity = create_node_options(device).read_stored_identity();
+            let identity = create_node_options(device).read_stored_map();
             let identity = identity.map_err(|error| device.attribute_error(error))?;
-            if let Some((lineage, server)) = identity {
-                lineages.push((directory.as_path(), lineage));
-                stored_server = Some(server);
+            if let Some((lineage, map)) = &identity {
+                lineages.push((directory.as_path(), *lineage));
+                stored_map = Some(map.clone());
             }
             match target.get_owner() {
                 Some(DirectoryOwner { pool_lineage, map_version, map_branch, ancestors, .. }) => {
@@ -70,38 +69,61 @@ impl Ownership {
                 }
                 None if replicas.is_empty() && target.get_status().fragment_count == 0 => continue,
                 None => {
-                    let is_named = identity.is_some() && record.is_none() || target.was_server_named();
-                    let needs_record = record.is_none() && !has_node_files(&device.get_pool_directory());
-                    let servers = record.map_or_else(|| find_common_servers(replicas), |record| record.possible_owners);
-                    if !is_named {
-                        if servers.len() != 1 && target.get_status().fragment_count > 0 {
-                            unverified_indexes.push(index);
-                        }
-                        unnamed_devices.push((index, device, needs_record.then(|| servers.clone())));
+                    let has_original_files = !directory.join(PROVISIONAL_USE_FILE_NAME).exists();
+                    let is_named = !target.is_read_only() || identity.is_some() && has_original_files;
+                    unverified.extend((!is_named && !config.is_adopted(directory)).then_some(device));
+                    let replicas = Vec::from_iter(replicas.iter().map(DecodedReplica::new));
+                    if has_original_files {
+                        possible_owners.push((directory.clone(), find_common_servers(&replicas)));
                     }
-                    possible_owners.push((directory.clone(), servers));
+                    decoded_replicas.extend(replicas);
                 }
             }
             format_obstacle = Some(format!("{} has the data of a pool", directory.display()));
         }
-        let lineage = find_common_lineage(lineages)?;
-        let mut ownership = Self {
-            stored_data: StoredData { lineage, format_obstacle, histories },
-            address,
-            has_stored_map: stored_server.is_some(),
+        let ownership = Self {
+            stored_data: StoredData { lineage: find_common_lineage(lineages)?, format_obstacle, histories },
+            address: config.get_advertised_address(),
+            has_stored_map: stored_map.is_some(),
             possible_owners,
-            unverified_indexes,
-            provisional_indexes: Vec::new(),
-            suspected_owners,
         };
-        stored_server.map_or(Ok(()), |server| ownership.check_server(server))?;
-        for (index, device, unrecorded_owners) in unnamed_devices {
-            if !ownership.has_stored_map || ownership.unverified_indexes.contains(&index) {
-                ownership.provisional_indexes.push(index);
-                if let Some(possible_owners) = unrecorded_owners {
-                    let address = ownership.address.clone();
-                    ProvisionalUse { address, possible_owners, suspected_owners: [].into() }.create_record(device)?;
-                }
+        let needs_pool = |unverified: &[&Device]| devices.active.iter().all(|device| is_among(device, unverified));
+        let fetch_map = async |session: &Session| Ok(session.get_placement().get_map().clone());
+        let map = stored_map.or_else(|| needs_pool(&unverified).then(|| query_pool(config, key, fetch_map))?);
+        if let Some(map) = &map
+            && let Some((server, _)) = map.find_server(&ownership.address)
+        {
+            ownership.check_server(server)?;
+            if !unverified.is_empty() {
+                let indexes = StoredIndexes::new(server, map, decoded_replicas);
+                unverified.retain(|Device { directory, target }| {
+                    !ownership.possible_owners.contains(&(directory.clone(), [server].into()))
+                        && !indexes.proves_ownership(target)
+                });
+            }
+            if needs_pool(&unverified) {
+                let targets = devices.list_active_targets();
+                let check = async |session: &Session| Maintenance::check_ownership(session, server, &targets).await;
+                // `unverified` starts with all active devices.
+                let mut proofs = query_pool(config, key, check).into_iter().flatten();
+                unverified.retain(|_| proofs.next() != Some(true));
+            }
+        }
+        if needs_pool(&unverified) {
+            return Err(Error::InvalidArgument(format!(
+                "data directories {:?} name no owner, and {} that they are this server's; add an empty directory, which \
+                 lets the pool verify them, or pass --adopt DIR for each that is certainly this server's",
+                Vec::from_iter(unverified.iter().map(|device| &device.directory)),
+                if map.is_some() { "their contents do not prove" } else { "no server has sent the pool map to check" }
+            ))
+            .into());
+        }
+        for (index, device) in devices.iter_open().enumerate() {
+            if is_among(device, &unverified) {
+                tracing::warn!(directory = %device.directory.display(), "a directory is read-only until its owner is verified");
+                devices.selector.set_unverified(index, true);
+            } else if device.target.is_read_only() {
+                device.target.enable_writes().map_err(|error| device.attribute_error(error))?;
             }
         }
         Ok(ownership)
@@ -124,48 +146,38 @@ impl Ownership {
             }
         }
         let owner = self.create_owner(node);
-        for (index, device) in devices.iter_open().enumerate() {
-            match self.unverified_indexes.contains(&index) {
-                true => devices.selector.set_unverified(index, true),
-                false => device.target.assign_owner(&owner),
-            }
+        for Device { target, .. } in devices.iter_open().filter(|device| !device.target.is_read_only()) {
+            target.assign_owner(&owner);
         }
         Ok(())
     }
 
-    /// Names the owner in the remaining directories, once the groups' indexes show that their fragments are no other server's.
+    /// Names the owner in each remaining directory once the groups' indexes prove it. Fails if they prove another one.
     pub(crate) async fn verify_fragments(
         &self,
         devices: &Devices,
         node: &PoolNode,
         maintenance: &Maintenance,
     ) -> Result<()> {
-        let unverified = devices.iter_open().enumerate().filter(|(index, _)| self.unverified_indexes.contains(index));
-        let verifications = unverified.map(async |(index, device @ Device { directory, target })| {
+        let unverified = devices.iter_open().enumerate().filter(|(_, device)| device.target.is_read_only());
+        let verifications = unverified.map(async |(index, Device { directory, target })| {
             if let Some(holders) = maintenance.find_foreign_holders(target).await {
-                // This blocks a thread of the runtime, which ends next.
-                if let Err(error) = ProvisionalUse::record_refusal(device, &holders) {
-                    tracing::warn!(%error, "cannot record the refusal of a directory");
-                }
                 return Err(Error::InvalidArgument(format!(
-                    "data directory {} has the fragments of servers {:?}, which lack them or do not answer; return it to its \
-                     server, or start those servers first if it is this server's",
+                    "data directory {} has the fragments of servers {:?}, which lack them; return it to its server, or pass \
+                     --adopt DIR if it is certainly this server's",
                     directory.display(),
                     Vec::from_iter(holders.iter().map(|holder| holder.0))
                 )));
             }
-            // Rebuild removes the evidence for a refusal, and the operator may be about to return the disk.
-            if let Some(servers) = self.suspected_owners.get(&index).filter(|servers| !servers.is_empty()) {
-                tracing::warn!(
-                    directory = %directory.display(),
-                    ?servers,
-                    "a refused directory remains unverified until its suspected owners run or are excluded"
-                );
-                wait_for_stable_servers(node, servers).await;
-            }
             target.assign_owner(&self.create_owner(node));
-            devices.selector.set_unverified(index, false);
-            maintenance.handle_owner_assigned();
+            let ((sender, receiver), moved_target) = (oneshot::channel(), target.clone());
+            std::thread::spawn(move || sender.send(moved_target.enable_writes()));
+            // After an error, the monitor takes the device out of service.
+            if let Ok(Ok(())) = receiver.await {
+                tracing::info!(directory = %directory.display(), "verified the owner of a directory");
+                devices.selector.set_unverified(index, false);
+                maintenance.handle_owner_assigned();
+            }
             Ok(())
         });
         try_join_all(verifications).await.map(drop)
@@ -193,26 +205,30 @@ impl Ownership {
     }
 }
 
-/// Returns once each of `servers` is excluded, or has been reachable in one incarnation across [`STABLE_UPTIME`].
-async fn wait_for_stable_servers(node: &PoolNode, servers: &BTreeSet<ServerId>) {
-    let list_incarnations = || -> Option<Vec<_>> {
-        let map = node.watch_map().borrow().clone()?;
-        let entries = servers.iter().filter_map(|&server| map.get_server(server));
-        let included = entries.filter(|entry| entry.state != ServerState::Excluded);
-        included.map(|entry| entry.is_reachable().then_some(entry.incarnation)).collect()
-    };
-    loop {
-        let incarnations = list_incarnations();
-        tokio::time::sleep(STABLE_UPTIME).await;
-        if incarnations.is_some() && incarnations == list_incarnations() {
-            return;
-        }
-    }
+fn is_among(device: &Device, devices: &[&Device]) -> bool {
+    devices.iter().any(|other| other.directory == device.directory)
 }
 
-fn find_common_servers(replicas: &[RecoveredReplica]) -> BTreeSet<ServerId> {
-    let list_servers = |replica| {
-        BTreeSet::from_iter(DecodedReplica::new(replica).list_replica_servers().iter().map(|instance| instance.server))
+/// Repeats `query` until it succeeds, for up to [`QUERY_TIMEOUT`]. It blocks.
+fn query_pool<T>(config: &ServerConfig, key: &PoolFile, query: impl AsyncFn(&Session) -> Result<T>) -> Option<T> {
+    let run_query = async || query(&Session::connect(config.add_seeds(key), SessionOptions::default()).await?).await;
+    let repeat_query = async {
+        loop {
+            match run_query().await {
+                Ok(value) => return value,
+                Err(_) => tokio::time::sleep(QUERY_RETRY_DELAY).await,
+            }
+        }
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+    let value = runtime.block_on(async { tokio::time::timeout(QUERY_TIMEOUT, repeat_query).await });
+    runtime.shutdown_background();
+    value.ok()
+}
+
+fn find_common_servers(replicas: &[DecodedReplica]) -> BTreeSet<ServerId> {
+    let list_servers = |replica: &DecodedReplica| {
+        BTreeSet::from_iter(replica.list_replica_servers().iter().map(|instance| instance.server))
     };
     let server_sets = replicas.iter().map(list_servers).filter(|servers| !servers.is_empty());
     server_sets.reduce(|left, right| &left & &right).unwrap_or_default()

@@ -16,18 +16,18 @@ use super::{Device, Devices, Failure};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns the index of the active device that has the current files, or that gets new ones. That is one of
-/// `provisional_indexes` only if there is no other.
+/// Returns the index of the verified active device that has the current files, or that gets new ones.
 pub(super) fn select_device(
     devices: &Devices,
-    provisional_indexes: &[usize],
     create_node_options: impl Fn(&Device) -> PoolNodeOptions,
 ) -> Result<usize, Failure> {
-    let default_index = (0..devices.active.len()).find(|index| !provisional_indexes.contains(index)).unwrap_or(0);
+    let is_verified = |device: &Device| !device.target.is_read_only();
+    let default_index = devices.active.iter().position(is_verified).expect("a start needs a verified active device");
     let mut candidates = Vec::new();
     for (index, device) in devices.iter_open().enumerate() {
         let version = create_node_options(device).read_file_version().map_err(|error| device.attribute_error(error))?;
-        if has_node_files(&device.get_pool_directory()) {
+        // Files with a map are this server's, on whichever device they are.
+        if version.is_some() || is_verified(device) && has_node_files(&device.get_pool_directory()) {
             candidates.push((version, index, device));
         }
     }
@@ -37,7 +37,7 @@ pub(super) fn select_device(
     for (.., device) in others.iter().filter(|_| version.is_some()) {
         remove_files(device)?;
     }
-    if index < devices.active.len() {
+    if index < devices.active.len() && is_verified(current) {
         return Ok(index);
     }
     let destination = &devices.active[default_index];
@@ -76,7 +76,7 @@ impl Devices {
     }
 }
 
-pub(super) fn remove_files(device: &Device) -> Result<(), Failure> {
+fn remove_files(device: &Device) -> Result<(), Failure> {
     let path = device.get_pool_directory();
     remove_node_files(&path).map_err(|error| device.attribute_error(describe_io_error("delete", &path, error)))
 }

@@ -4,7 +4,7 @@
 //! and the next start keeps the more advanced one. The replicas of a returning device join those that replaced them, and
 //! the group protocol removes whichever are obsolete.
 //!
-//! An unverified device may be another server's. Its replicas are copied to a verified device if one has room, and the
+//! An unverified device may be another server's. Its replicas are copied to a verified device, and the
 //! originals stay unchanged until the verification has succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,7 +44,6 @@ impl ReplicaMoves {
 pub(super) fn distribute_replicas(
     devices: &Devices,
     recovered: Vec<Vec<RecoveredReplica>>,
-    unverified_indexes: &[usize],
 ) -> (Vec<Vec<RecoveredReplica>>, ReplicaMoves) {
     let (mut additions, mut removals) = (vec![Writes::new(); recovered.len()], vec![Writes::new(); recovered.len()]);
     let mut copies_by_key = BTreeMap::<ReplicaKey, (Vec<usize>, Vec<RecoveredReplica>)>::new();
@@ -68,8 +67,7 @@ pub(super) fn distribute_replicas(
             let record_bytes: usize = replica.records.iter().map(|record| record.len()).sum();
             bytes_by_device[*source_index] += (replica.checkpoint.len() + record_bytes) as u64;
         }
-        let log_index =
-            choose_initial_log_index(devices, host_index, &bytes_by_device, &added_bytes, unverified_indexes);
+        let log_index = choose_initial_log_index(devices, host_index, &bytes_by_device, &added_bytes);
         added_bytes[log_index] += bytes_by_device.iter().sum::<u64>() - bytes_by_device[log_index];
         devices.selector.initial_log_indexes[host_index].store(log_index, Ordering::Relaxed);
         for (RecoveredReplica { key, checkpoint, records, .. }, (source_index, device_indexes)) in
@@ -80,7 +78,7 @@ pub(super) fn distribute_replicas(
                 additions[log_index].extend(records.iter().map(|record| (*key, ReplicaWrite::Append(record.clone()))));
             }
             for device_index in device_indexes.into_iter().filter(|&device_index| device_index != log_index) {
-                if unverified_indexes.contains(&device_index) {
+                if devices.selector.get_targets()[device_index].is_read_only() {
                     devices.selector.initial_retained_copies.lock()[host_index].push((device_index, *key));
                 } else {
                     removals[device_index].push((*key, ReplicaWrite::Remove));
@@ -91,23 +89,23 @@ pub(super) fn distribute_replicas(
     (hosted, ReplicaMoves { additions, removals })
 }
 
-/// Returns the first active device from `home_index` on that has room for a host's replicas, or else the one that has
-/// most of them. Among equals, it prefers a verified one. `bytes_by_device` is their size on each open device, and
+/// Returns the first verified device from `home_index` on that has room for a host's replicas, or else the one that has
+/// most of them. `bytes_by_device` is their size on each open device, and
 /// `added_bytes` is what the moves of other hosts add to each.
 fn choose_initial_log_index(
     devices: &Devices,
     home_index: usize,
     bytes_by_device: &[u64],
     added_bytes: &[u64],
-    unverified_indexes: &[usize],
 ) -> usize {
     let total_bytes: u64 = bytes_by_device.iter().sum();
     let count_excess_bytes = |index: usize| {
         let missing_bytes = total_bytes - bytes_by_device[index];
         if devices.selector.has_log_space(index, added_bytes[index] + missing_bytes) { 0 } else { missing_bytes }
     };
-    let get_rank = |index: &usize| (count_excess_bytes(*index), unverified_indexes.contains(index));
-    (home_index..devices.active.len()).chain(0..home_index).min_by_key(get_rank).unwrap_or(home_index)
+    let indexes = (home_index..devices.active.len()).chain(0..home_index);
+    let verified_indexes = indexes.filter(|&index| !devices.active[index].target.is_read_only());
+    verified_indexes.min_by_key(|&index| count_excess_bytes(index)).expect("a start needs a verified active device")
 }
 
 /// Returns false if a device goes out of service first. One that is full does so like one that hangs.
@@ -177,11 +175,6 @@ impl ReplicaStore {
     /// supersede retained copies.
     pub(crate) fn begin_move(&mut self) -> Option<u64> {
         let old_index = self.current_index;
-        let target = &self.selector.get_targets()[old_index];
-        // The replicas on an unverified device may be another server's too.
-        if !self.keys.is_empty() && target.is_open() && target.get_owner().is_none() {
-            return None;
-        }
         self.current_index = self.selector.choose_log_index(self.home_index, old_index);
         let is_device_changed = self.current_index != old_index;
         if is_device_changed {

@@ -71,8 +71,7 @@ impl<'a> Salvage<'a> {
     }
 
     fn wait_for_confirmation(&self) -> io::Result<()> {
-        let mut key = self.key.clone();
-        key.servers.extend(self.config.seeds.iter().cloned());
+        let key = self.config.add_seeds(self.key);
         let fetch_status =
             async || Pool::connect_with(key.clone(), SessionOptions::default()).await?.get_status().await;
         let poll_status = async {

@@ -85,14 +85,13 @@ impl TargetSelector {
         let (conditions, active_count) = (self.conditions.borrow(), self.weights.len());
         let others = (1..active_count).map(|offset| (home_index + offset) % active_count);
         let usable =
-            [home_index, current_index].into_iter().chain(others).filter(|&index| self.targets[index].is_open());
+            [home_index, current_index].into_iter().chain(others).filter(|&index| self.targets[index].is_writable());
         let current = self.targets[current_index].get_status();
         let get_rank = |&index: &usize| {
             let is_current = index == current_index;
             let has_room =
                 if is_current { current.full_target_count == 0 } else { self.has_log_space(index, current.log_bytes) };
-            let condition = &conditions[index];
-            Reverse((condition.get_preference(), has_room, has_room || is_current, !condition.is_unverified))
+            Reverse((conditions[index].get_preference(), has_room, has_room || is_current))
         };
         usable.min_by_key(get_rank).unwrap_or(current_index)
     }
@@ -158,7 +157,7 @@ impl TargetSelector {
     pub(crate) fn choose_repair_target(&self, scope: StripeScope, fragment: FragmentId) -> &Target {
         let holder_index = self
             .find_index(scope, fragment)
-            .filter(|&index| index < self.weights.len() && self.targets[index].is_open());
+            .filter(|&index| index < self.weights.len() && self.targets[index].is_writable());
         &self.targets[holder_index.unwrap_or_else(|| self.choose_index(fragment.stripe))]
     }
 
@@ -178,13 +177,13 @@ impl TargetSelector {
         detached.find(|target| target.contains_fragment(scope, fragment)).unwrap_or_else(|| self.targets[0].clone())
     }
 
-    /// Returns a suspended target only if no open one has `fragment` too.
+    /// Returns a suspended or read-only target only if no writable one has `fragment` too.
     fn find_index(&self, scope: StripeScope, fragment: FragmentId) -> Option<usize> {
         let (home_index, active_count) = (locate_target(fragment.stripe, self.weights.len()), self.weights.len());
         let indexes = (home_index..active_count).chain(0..home_index).chain(active_count..self.targets.len());
         let mut holders = indexes.filter(|&index| self.targets[index].contains_fragment(scope, fragment)).peekable();
         let first_index = *holders.peek()?;
-        holders.find(|&index| self.targets[index].is_open()).or(Some(first_index))
+        holders.find(|&index| self.targets[index].is_writable()).or(Some(first_index))
     }
 
     /// One caller measures, and the others continue with the previous weights.

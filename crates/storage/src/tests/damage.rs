@@ -297,6 +297,38 @@ fn the_directory_of_another_server_is_refused_unchanged_despite_one_damaged_file
 }
 
 #[test]
+fn a_directory_without_an_owner_is_unchanged_until_writes_are_enabled() {
+    let mut fixture = Fixture::new();
+    store_fragments(&fixture.open_target().0, 0..3, 10);
+    fixture.options.server_address = Some("a:1".into());
+    fs::write(fixture.options.directory.join("segment-00000077"), "invalid length").unwrap();
+    let read_files = || {
+        let paths = fs::read_dir(&fixture.options.directory).unwrap().map(|entry| entry.unwrap().path());
+        std::collections::BTreeSet::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
+    let expected_files = read_files();
+
+    let (target, _) = fixture.open_target();
+    let (scope, (sender, receiver)) = (target.list_scopes()[0], mpsc::channel());
+    let (copies, send_result) = (target.list_copies(scope), move |result| sender.send(result).unwrap());
+    pollster::block_on(target.store_fragment(scope, copies[0], &[1], crate::Priority::Client, send_result));
+    assert!(receiver.recv().unwrap().unwrap_err().to_string().contains("is unverified"));
+    target.delete_copies(scope, &copies);
+    target.delete_container(scope.container);
+    verify_fragments(&target, 0..3, 10);
+    pollster::block_on(target.record_damage(scope, copies[0].fragment)).unwrap();
+    pollster::block_on(target.verify_replicas());
+    drop(target);
+    assert!(read_files() == expected_files);
+
+    let (target, _) = fixture.open_target();
+    target.enable_writes().unwrap();
+    assert!(!fixture.options.directory.join("segment-00000077").exists());
+    store_fragments(&target, 3..4, 10);
+    verify_fragments(&target, 0..4, 10);
+}
+
+#[test]
 fn damage_to_the_last_acknowledged_batch_drops_the_replica_instead_of_shortening_it() {
     let fixture = Fixture::new();
     let (target, _) = fixture.open_target();
