@@ -22,7 +22,7 @@ use crate::format::{
 };
 use crate::fragment_page::StoredCopy;
 use crate::inventory::Inventory;
-use crate::log::{RecoveredLog, write_summary};
+use crate::log::{RecoveredLog, ResumableHead, write_summary};
 use crate::options::TargetOptions;
 use crate::owner::{has_expected_owner, read_owner_file, verify_owner};
 use crate::read_only::WritePermission;
@@ -208,6 +208,7 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         inventory: Inventory::default(),
         parts: HashMap::default(),
         fragments: HashMap::default(),
+        resumable_head: None,
     };
     let mut segments = Vec::new();
     for ((pin, file_bytes), header) in files.into_iter().zip(headers) {
@@ -232,6 +233,7 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         superblock: superblock_file,
         last_generation: last_generation.max(superblock.watermark.generation),
         last_segment,
+        resumable_head: recovery.resumable_head,
         next_slot: listing.segments.iter().map(|&(slot, _)| slot.saturating_add(1)).max().unwrap_or(0),
     };
     Ok(Recovered { inventory, log, states, replicas, was_consistent, write_permission })
@@ -246,6 +248,7 @@ struct Recovery<'a> {
     parts: HashMap<(u64, u32), (u32, DataEntry)>,
     /// The fragments that are not in the inventory yet, in the order of the log.
     fragments: HashMap<StripeScope, Vec<StoredCopy>>,
+    resumable_head: Option<ResumableHead>,
 }
 
 impl Recovery<'_> {
@@ -300,7 +303,12 @@ impl Recovery<'_> {
         }
         #[cfg(feature = "discarding-device")]
         crate::discarded_checkpoints::load_fragments(&self.disk.path, head.pin.get_slot(), &mut self.inventory)?;
-        Ok(head_scan.states)
+        let states = mem::take(&mut head_scan.states);
+        if head.is_complete() && watermark.generation <= head.header.generation {
+            let (slot, header) = (head.pin.get_slot(), head.header.clone());
+            self.resumable_head = Some(ResumableHead { slot, header, scan: head_scan });
+        }
+        Ok(states)
     }
 
     /// Scans a segment, and makes what it found durable: a killed process may have written a batch but not synchronized

@@ -18,6 +18,10 @@ pub struct SegmentScan {
     pub states: BTreeMap<ReplicaKey, ReplicaState>,
     /// Whether a durable batch was lost.
     pub is_corrupt: bool,
+    /// Behind the last batch and the watermark.
+    pub end_offset: u32,
+    /// The replicas whose changes in a torn batch were ignored.
+    pub torn_keys: Vec<ReplicaKey>,
 }
 
 impl SegmentScan {
@@ -68,12 +72,16 @@ pub fn scan_segment(segment: &[u8], header: &SegmentHeader, durable_offset: u32)
         }
         // The states of a durable batch apply even so: a replica that lacks a part is then dropped.
         let is_torn = has_damaged_part && batch_index == batches.len() - 1 && batch.span.start >= durable_offset;
-        if !is_torn {
+        if is_torn {
+            let get_key = |entry: &Entry| if let Entry::Replica(key, _) = *entry { Some(key) } else { None };
+            scan.torn_keys.extend(batch.entries.iter().filter_map(get_key));
+        } else {
             scan.apply_states(&batch.entries);
         }
     }
     if expected_offset < durable_offset {
         scan.record_loss();
     }
+    scan.end_offset = expected_offset.max(durable_offset);
     scan
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::fixture::*;
+use crate::disk::Disk;
 use crate::{Priority, Target};
 
 const FRAGMENT_COUNT: u32 = 48;
@@ -180,6 +182,41 @@ fn power_loss_during_compactions_of_a_log_keeps_acknowledged_records() {
         compacted_count += usize::from(recovered[0].checkpoint.len() > 2 * MIB);
     }
     assert!(compacted_count > 0);
+}
+
+#[test]
+fn starts_without_a_free_segment_continue_the_head_across_power_losses() {
+    for seed in 0..get_seed_count(20) {
+        let (mut random, fixture) = (StdRng::seed_from_u64(seed), Fixture::new());
+        let replica = create_replica(&fixture.open_target().0, 0, generate_bytes(0, 100));
+        std::fs::remove_file(fixture.options.directory.join("spare")).unwrap();
+        // The acknowledged state, then the state after the interrupted write.
+        let mut history = vec![Replicas::from([(replica.key, replica)])];
+        for _ in 0..12 {
+            let disk = Arc::new(Disk::open(&fixture.options.directory).unwrap());
+            disk.faults.simulation.lock().is_full = true;
+            let (target, recovered) = Target::start(disk.clone(), &fixture.options, fixture.tuning).unwrap();
+            let mut replicas: Replicas = recovered.into_iter().map(|replica| (replica.key, replica)).collect();
+            assert!(history.contains(&replicas), "seed={seed}");
+            disk.faults.simulation.lock().remaining_operation_count = Some(random.random_range(0..16));
+            loop {
+                history = vec![replicas.clone()];
+                let key = get_replica_key(random.random_range(0..9));
+                let (checkpoint, (sender, receiver)) = (generate_bytes(random.random(), 10_000), mpsc::channel());
+                replicas.insert(key, RecoveredReplica { key, checkpoint: checkpoint.clone(), records: Vec::new() });
+                history.push(replicas.clone());
+                let writes = vec![(key, ReplicaWrite::Checkpoint(checkpoint.into()))];
+                target.write_replicas(writes, move || sender.send(()).unwrap());
+                if let Err(error) = receiver.recv_timeout(TIMEOUT) {
+                    assert_eq!(error, mpsc::RecvTimeoutError::Disconnected, "seed={seed}");
+                    break;
+                }
+            }
+            drop(target);
+            mem::take(&mut *disk.faults.simulation.lock()).cut_power(&mut random);
+        }
+        assert_eq!(fixture.list_segments().len(), 1);
+    }
 }
 
 #[test]
