@@ -81,6 +81,7 @@ current ones.
 - [shared-pool-administration](shared-pool-administration.md): audit records, the credential register and checkpoint sizes.
 - [container-quota](container-quota.md): a quota without a request on the write's path.
 - [upgrades](upgrades.md): a new server writes nothing until the pool moves to its release.
+- [directory-ownership](directory-ownership.md): a directory that names no server is read-only until its owner is proven.
 - [shared-pool-cost](shared-pool-cost.md): the cost of a checkpoint beside other containers and kept checkpoints.
 
 ## Storage
@@ -144,7 +145,7 @@ current ones.
 - [history-checker](history-checker.md): checking what real clients observe while real servers fail.
 - [independent-check](independent-check.md): every promise, a separately written checker, and what it found.
 - [power-loss-cases](power-loss-cases.md): torn blocks and lost directory entries under real servers on one host.
-- [killed-pool-fixtures](killed-pool-fixtures.md): upgrades of pools that 0.4.0 left in a crash.
+- [killed-pool-fixtures](killed-pool-fixtures.md): upgrades of pools that 0.4.0 and 0.5.0 left in a crash.
 - [regression-seeds](regression-seeds.md): the simulator's failed seeds, its changed checks, and four fixes that had no test.
 - [file-damage](file-damage.md): damage to any file, full file systems, and fuzzing.
 - [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.

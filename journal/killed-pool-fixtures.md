@@ -16,3 +16,6 @@ An instrumented build counted the intents after each replica's recovery, in one 
 | `extended` | six servers became ten | 96 | 0 |
 | `degraded` | one server was down | 112 | 88 |
 | `pending` | one server was paused for 0.2 s | 96 | 16 |
+
+The fixtures of 0.5.0 are `killed`, `extended`, `degraded` and `replaced`. Their load also has a job with an incremental variable and retention, files, and Zarr
+arrays in a store and at a URL, which `upgrade_of_*_format_5_pool` verify and then continue. A valid credential must work, and a revoked one must not.

@@ -282,8 +282,8 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [pool-files-on-foreign-disk](storage/pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
 - [provisional-record-on-full-disk](storage/provisional-record-on-full-disk.md): A full disk failed because its provisional-use record could not be replaced.
 - [rebuilt-arrays-stay-narrow](storage/rebuilt-arrays-stay-narrow.md): Arrays that a rebuild has narrowed are not widened (open).
-- [rebuilt-server-refuses-own-disk](storage/rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server can refuse its own disk.
-- [refused-disks-are-adopted](storage/refused-disks-are-adopted.md): Two servers adopt each other's disks after refusing them (open).
+- [rebuilt-server-refuses-own-disk](storage/rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server refused its own disk.
+- [refused-disks-are-adopted](storage/refused-disks-are-adopted.md): Two servers adopted each other's disks after refusing them.
 - [removed-disk-stops-writes](storage/removed-disk-stops-writes.md): Draining or unlisting a disk stopped all writes.
 - [replaced-data-directory](storage/replaced-data-directory.md): Writes went to a data directory that had been replaced.
 - [replaced-log-file](storage/replaced-log-file.md): Writes went to a file that had been replaced.
@@ -295,7 +295,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [swapped-disks-without-replicas](storage/swapped-disks-without-replicas.md): An upgrade adopted another server's disk that had no index replica.
 - [unallocated-reserve](storage/unallocated-reserve.md): A full file system stopped a pool or a start.
 - [unmonitored-disk](storage/unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
-- [upgraded-full-disk](storage/upgraded-full-disk.md): A pool that was upgraded on full file systems does not start a second time (open).
+- [upgraded-full-disk](storage/upgraded-full-disk.md): A pool that was upgraded on full file systems did not start a second time.
 
 ## tests
 

@@ -15,8 +15,7 @@ The disk then stays unverified until its suspected owners have run for a minute 
 
 **Cost.** One small file per unverified disk. A wrongly refused disk is avoided and not swept for as long as the suspected owner is down.
 
-**Open.** A foreign disk is still adopted if its fragments are rebuilt before the first verdict, or if its owner runs without it. It gets fragments if no verified
-disk has room. A full file system gets no record. `foreign_disk_without_pool_files` remains an expected failure: in one of three runs, the owner
-refused its returned disk because of its fragments, probably as in `rebuilt_server_refuses_own_disk`.
+**Replaced.** A foreign disk was still adopted if its fragments were rebuilt before the first verdict, and it got fragments if no verified disk had room. An unverified
+disk is now [never written](../../directory-ownership.md), so it needs no record.
 
-**Tests.** The case `pool_files_on_foreign_disk`. Only the expected failure covers the recorded refusal.
+**Tests.** The cases `pool_files_on_foreign_disk` and `foreign_disk_without_pool_files`.

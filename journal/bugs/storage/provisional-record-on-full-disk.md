@@ -10,4 +10,6 @@ another server's address is deleted. `ENOSPC` from the deletion of an obsolete r
 
 **Cost.** A torn overwrite or the deletion leaves the disk without a record, like one that was full from the start.
 
+**Replaced.** An unverified disk is now [never written](../../directory-ownership.md), so the record is gone.
+
 **Test.** The case `provisional_record_on_full_disk`.

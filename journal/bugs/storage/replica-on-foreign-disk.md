@@ -13,8 +13,7 @@ removed only once it has its owner. The hosts then return to their home devices.
 
 **Rejected.** Leaving a host on the unverified device that has its replicas: the next configuration creates a new replica there.
 
-**Cost and limits.** Up to two more writes of those replicas at the upgrade. If no verified device is in service and has room, the server
-uses an unverified one, because verification needs serving groups. The bug remains possible in that case.
+**Cost and limits.** Up to two more writes of those replicas at the upgrade. A server without a verified device
+[no longer starts](../../directory-ownership.md).
 
 **Tests.** The cases `new_replica_on_foreign_disk` and `replicas_move_to_foreign_disk`.
-`foreign_disk_without_pool_files` is expected to fail for [other reasons](pool-files-on-foreign-disk.md).

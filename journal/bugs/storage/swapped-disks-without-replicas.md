@@ -17,5 +17,7 @@ that is assigned to another server, because relocations leave those behind.
 **Cost and limits.** Requests to the leaders at the first start. The exit follows the registration. A disk whose fragments have all been
 rebuilt by then is adopted and erased. A server's own disk is refused while most of its fragments have moved to servers that do not answer.
 
+**Replaced.** The [proof of ownership](../../directory-ownership.md) removed the last two limits.
+
 **Tests.** The cases `swapped_disks_without_replicas` and `upgrade_keeps_disks_with_moved_fragments`, and
-`only_copies_that_another_server_needs_make_a_target_foreign`.
+`both_verdicts_need_evidence`.

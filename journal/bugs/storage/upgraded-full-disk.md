@@ -1,4 +1,4 @@
-# A pool that was upgraded on full file systems does not start a second time (open)
+# A pool that was upgraded on full file systems did not start a second time
 
 **Found** by a model, as a tester. After the second start, most groups were not served. 0.4.0 has the same fault.
 
@@ -6,11 +6,12 @@
 have only the spare file. The first start takes it, and compaction frees nothing if the former head is all live. This release allocates
 a larger reserve, but cannot on a file system that is already full.
 
-**Considered, and not built.** Appending to the recovered head needs its tail erased durably first. Otherwise a batch behind a torn one,
-which has the segment's salt, can become valid again. That changes what recovery may assume after a power loss.
+**Fix.** A start that finds no free segment continues in the recovered head. It first erases the head's summary durably. Its first batch follows
+every valid one and the watermark, so no old batch can become valid again. A later recovery takes a torn batch for a durable one once another follows it, so
+that first batch overrides the torn one's replica changes and repeats the states of all replicas.
 
-Punching holes in the segments' unused blocks was also considered. After the case's first start, the head had 1,960 to 1,988 KiB of zero
+**Rejected.** Punching holes in the segments' unused blocks. After the case's first start, the head had 1,960 to 1,988 KiB of zero
 blocks, and one other segment 328 to 680 KiB. A new segment needs 2,048 KiB, so the head alone never suffices, and the process that filled
 the file system can take the blocks first.
 
-**Test.** The expected failure `upgraded_full_disk_fails_second_start`.
+**Tests.** The case `upgraded_full_disk_fails_second_start`, and `starts_without_a_free_segment_continue_the_head_across_power_losses`.

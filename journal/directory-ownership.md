@@ -1,0 +1,24 @@
+# Proving the owner of a directory that names none
+
+**Problem.** Directories before format 5 do not name their server. 0.5.0 wrote to such a directory while it checked it, adopted it unless another server needed
+its fragments, and exited if one might. Both verdicts were guesses. A rebuild removes the need, so exchanged disks were [adopted after a restart](bugs/storage/refused-disks-are-adopted.md).
+A silent substitute looks like a need, so a server [refused its own disk](bugs/storage/rebuilt-server-refuses-own-disk.md), in 1 of 16 random upgrades.
+
+**Decision.** There is a third state, *unverified*, which can last for ever. The target itself enforces it: recovery defers its writes, and the writer thread waits.
+[disk-format.md](../docs/internals/disk-format.md#owners) lists the proofs. With no write before the proof, nothing has to be remembered between starts, so the file
+`provisional-use` and the wait for stable servers are gone.
+
+The new evidence is a fragment's *home*, the server on which the placement puts it while none is down. Unlike its holder in the index, a rebuild does not change it.
+
+| option | result |
+|---|---|
+| Only `--adopt` | Not built. Every server with several disks would need the flag, so it would be passed blindly, and `swapped_disks_without_replicas` would return. |
+| A disk that no index references counts as empty | Wrong: `refused_disks_are_adopted` failed. A pool without spare servers rewrites the stripes of a down server into narrower ones, which leaves only garbage on its disks. |
+| The index assigns the copy to this server, and no *verified* disk has it | Wrong: `unverified_disk_is_read_only` failed. The server had received the rebuilt fragments of the foreign disk, on a disk that was itself unverified. A copy on any other disk now counts. |
+| A server without a verified disk uses only its stored replicas | `foreign_disk_without_pool_files` failed: one server could not prove its own disks. It now asks the groups before it registers. |
+| Only the groups' leaders prove | Not built. All replicas would first move to one disk, which a full pool has no room for. Stored replicas prove such disks before the start. |
+| Homes alone | Not built. A server that has only been a substitute has another server's homes, so the indexes must also show that nobody lacks the copies. |
+| Never exit because of fragments | Not built. `status` would be the only sign of exchanged disks while their data is unreadable. |
+
+**Limits.** The majorities are over samples of 2,048 copies per container and group. A server's own disk stays read-only until `--adopt` if it has no needed fragment and
+an extension or exclusion has changed its homes. A disk without fragments is accepted by any server that all its replicas name.
