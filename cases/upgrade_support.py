@@ -24,7 +24,7 @@ BASE_PORT = 9410
 SKIPPED_SERVERS = {"killed": "1,4", "extended": None, "degraded": "2", "pending": None, "replaced": "2"}
 
 
-def get_fixture_path(scenario: str, format_version: int) -> Path:
+def get_fixture_path(scenario: str, format_version: int = 4) -> Path:
     return FIXTURE_DIRECTORY / f"{scenario}-pool-format-{format_version}.tar.xz"
 
 
