@@ -6,18 +6,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use epochstore_client::{Array, ContainerHandle, Epoch, Error, Pool};
+use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
 use crate::format::{FILE_BYTES_MAX, Record, SET_ID_BITS, decode_value, encode_value};
-use crate::metadata::StoredRecord;
+use crate::metadata::{StoredRecord, convert_data_error};
 use crate::open_files::SharedState;
 use crate::read::ReadCache;
 use crate::reservation::ReservedRange;
 use crate::size::FileSize;
 use crate::write_queue::{BlockBuilder, FileWrites, copy_bytes, create_write_buffer};
+use crate::write_time::TimeUpdate;
 use crate::{BufferLimits, Creator, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, ObservedNode, Result};
 
 /// Whether opening a file creates it.
@@ -72,18 +74,14 @@ pub(crate) struct OpenFile {
     pub(crate) handle: FileHandle,
     pub(crate) reserved_range: tokio::sync::Mutex<ReservedRange>,
     /// An attached handle leaves the modification time to its exporter, so that ranks do not all update one key.
-    is_attached: bool,
+    pub(crate) is_attached: bool,
     is_exported: AtomicBool,
     /// The count of successful write calls.
     write_count: AtomicU64,
     /// The count of those that are synced, or whose failure a write or a sync has returned.
     synced_count: AtomicU64,
-    /// The count of cancelled write calls, which may have changed the file too.
-    cancelled_count: AtomicU64,
-    /// The count of those for which a sync has updated the modification time.
-    synced_cancelled_count: AtomicU64,
-    /// Whether a sync has updated the modification time since the handle's permanent failure.
-    has_final_time: AtomicBool,
+    /// `None` after an open or a sync.
+    pub(crate) time_update: parking_lot::Mutex<Option<TimeUpdate>>,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
     has_set_id_bits: AtomicBool,
 }
@@ -94,14 +92,12 @@ impl Drop for OpenFile {
     }
 }
 
-/// Records a cancelled write when it is dropped.
+/// Discards the read-ahead data when it is dropped, because a cancelled write may have changed the file.
 struct CancellationGuard<'a>(&'a File);
 
 impl Drop for CancellationGuard<'_> {
     fn drop(&mut self) {
-        let Self(file) = self;
-        file.0.cancelled_count.fetch_add(1, Ordering::SeqCst);
-        file.invalidate_cache();
+        self.0.invalidate_cache();
     }
 }
 
@@ -141,6 +137,7 @@ impl FileSystem {
     pub async fn open_entry(&self, directory: Node, name: &[u8], options: OpenOptions) -> Result<File> {
         let OpenOptions { is_writable, creation, is_truncated, mode, chunk_bytes } = options;
         let open_or_create = || async {
+            let start_time = Instant::now();
             let (node, is_new) = loop {
                 match (self.look_up_entry(directory, name).await, creation) {
                     (Ok(_), Creation::Exclusive) => return Err(FileError::AlreadyExists(quote_name(name))),
@@ -157,7 +154,9 @@ impl FileSystem {
             };
             let label = format!("file {}", quote_name(name));
             let file = self.open_labelled(node, label, is_writable, true).await.map_err(convert_removal_to_conflict)?;
-            if is_truncated && !is_new {
+            if is_new {
+                file.record_empty_state(start_time);
+            } else if is_truncated {
                 file.set_size(0).await.map_err(convert_removal_to_conflict)?;
             }
             Ok(file)
@@ -244,9 +243,7 @@ impl File {
             is_exported: AtomicBool::new(false),
             write_count: AtomicU64::new(0),
             synced_count: AtomicU64::new(0),
-            cancelled_count: AtomicU64::new(0),
-            synced_cancelled_count: AtomicU64::new(0),
-            has_final_time: AtomicBool::new(false),
+            time_update: Default::default(),
         }))
     }
 
@@ -255,10 +252,13 @@ impl File {
         FileSystem::new(&pool.attach_container(handle.container.clone())?, None, limits).attach_file(handle)
     }
 
-    /// Returns a handle for other processes. Every later sync of this file updates the modification time for them.
+    /// Returns a handle for other processes. This call and every later sync update the modification time for them.
     pub async fn export_handle(&self) -> Result<FileHandle> {
         if self.0.handle.is_writable {
             self.reserve_bytes(FILE_BYTES_MAX, true).await?;
+            if let Some(time_update) = self.start_time_update() {
+                time_update.await.map_err(|error| convert_data_error(&self.0.data, error.into()))?;
+            }
             self.0.is_exported.store(true, Ordering::SeqCst);
         }
         self.wait_for_writes().await?;
@@ -307,7 +307,13 @@ impl File {
         self.0.has_set_id_bits.fetch_or(self.0.handle.clears_set_id_bits, Ordering::SeqCst);
         self.wait_for_all_handles().await?;
         self.clear_set_id_bits().await?;
+        let start_time = Instant::now();
         let result = self.0.file_system.truncate_node(self.get_node(), size, may_shrink).await;
+        match result {
+            Ok(()) if size == 0 && may_shrink => self.record_empty_state(start_time),
+            // The next write may leave the size unchanged.
+            _ => *self.0.time_update.lock() = None,
+        }
         self.invalidate_cache();
         result
     }
@@ -386,21 +392,12 @@ impl File {
     /// Makes all earlier writes durable, or returns the first failure among them. Call it before the handle is dropped.
     pub async fn sync_writes(&self) -> Result<()> {
         let write_count = self.0.write_count.load(Ordering::SeqCst);
-        let cancelled_count = self.0.cancelled_count.load(Ordering::SeqCst);
-        let has_cancelled_write = self.0.synced_cancelled_count.load(Ordering::SeqCst) < cancelled_count;
-        let is_modified = self.0.synced_count.load(Ordering::SeqCst) < write_count || has_cancelled_write;
+        let is_modified = self.0.synced_count.load(Ordering::SeqCst) < write_count;
         let record_sync = || {
             self.0.synced_count.fetch_max(write_count, Ordering::SeqCst);
         };
-        let write_result = self.wait_for_writes().await.inspect_err(|_| record_sync());
-        // The writes before a refused one have changed the file. After an outage the update would double the timeout.
-        let needs_final_time = matches!(write_result, Err(FileError::Store(Error::NoSpace(_))))
-            && !self.0.has_final_time.load(Ordering::SeqCst);
-        // Cancelling a write above `QUEUED_WRITE_BYTES_MAX` fails the handle, but the write may still commit.
-        if write_result.is_err() && !has_cancelled_write && !needs_final_time {
-            return write_result;
-        }
-        let is_modified = is_modified || needs_final_time;
+        self.wait_for_writes().await.inspect_err(|_| record_sync())?;
+        *self.0.time_update.lock() = None;
         self.invalidate_cache();
         if (is_modified || self.0.is_exported.load(Ordering::SeqCst)) && !self.0.is_attached {
             let update = |record: &mut Record| {
@@ -408,14 +405,10 @@ impl File {
                     self.apply_set_id_policy(record);
                 }
             };
-            if let Err(error) = self.0.file_system.update_record(self.get_node(), Some(None), update).await {
-                return write_result.and(Err(error));
-            }
+            self.0.file_system.update_record(self.get_node(), Some(None), update).await?;
         }
         record_sync();
-        self.0.synced_cancelled_count.fetch_max(cancelled_count, Ordering::SeqCst);
-        self.0.has_final_time.fetch_or(write_result.is_err(), Ordering::SeqCst);
-        write_result
+        Ok(())
     }
 
     /// Discards the data that this file system has read ahead for the file.

@@ -39,6 +39,7 @@ mod times;
 mod transaction;
 mod unlinked;
 mod write_queue;
+mod write_time;
 
 pub use conditional::TreeItem;
 pub use creator::Creator;

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use epochstore_client::{DataTracker, Error, Predecessor, Reservation, WriteBudget, WriteBuffer, WriteRegion};
 use epochstore_stripe::Buffer;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::directory::convert_removal_to_conflict;
@@ -252,7 +252,9 @@ impl File {
             for (offset, bytes) in &pieces {
                 batch.write_array(&data, &[(*offset..offset + bytes.len() as u64).into()], bytes.clone())?;
             }
-            let result = batch.commit_after(predecessor.clone()).await;
+            let predecessors = self.start_time_update().into_iter().chain(predecessor.clone());
+            let predecessor = predecessors.reduce(|first, second| first.and_then(|()| second).boxed().shared());
+            let result = batch.commit_after(predecessor).await;
             // The next attempt's reservation tells a removal from a rollback.
             result.map_err(|error| convert_removal_to_conflict(convert_data_error(&data, error)))
         };

@@ -10,4 +10,6 @@ fail the rename of another file.
 
 **Cost.** None.
 
+**Replaced.** [The time now precedes the write](../../file-write-times.md).
+
 **Tests.** `sync_after_cancelled_write_updates_modification_time`.

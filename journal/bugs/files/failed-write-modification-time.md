@@ -1,14 +1,12 @@
-# Writes before a failed one do not advance the modification time (partly open)
+# Writes before a failed one did not advance the modification time
 
 **Found by** a model, as a tester. A quota refused a write after 24 MiB, and the closed file had new contents and its old time.
 
 **Cause.** `sync_writes` returned a write's failure before it updated the record.
 
-**Fix.** After a refusal for lack of space, a sync updates the time, once per handle, and then returns the failure.
+**First fix.** After a refusal for lack of space, a sync updated the time and then returned the failure. After a timeout it could not,
+because in an outage the update would double the call's timeout.
 
-**Open.** After other failures, such as a timeout, or if the pool also refuses that update, the time stays. In an outage the
-update would fail too, and double the call's timeout.
+**Fix.** [The time precedes the write](../../file-write-times.md).
 
-**Cost.** One commit in a sync that fails.
-
-**Tests.** The case `failed_write_keeps_modification_time`, and the expected failure `timed_out_write_keeps_modification_time`.
+**Tests.** The cases `failed_write_keeps_modification_time` and `timed_out_write_keeps_modification_time`.

@@ -9,4 +9,6 @@
 
 **Cost.** During an outage, such a sync can wait for one more timeout.
 
+**Replaced.** [The time now precedes the write](../../file-write-times.md).
+
 **Tests.** Case `interrupted_write_keeps_modification_time`.

@@ -12,6 +12,7 @@ fails too.
 **A regression,** found by another such tester. The first fix waited without a limit, so in an outage SIGTERM took a whole
 further `--timeout`.
 
-**Cost.** In an outage the exit takes 1 s longer. A write that fails at the exit may be stored with the old time.
+**Cost.** In an outage the exit takes 1 s longer. A write that failed at the exit could be stored with the old time, until
+[the time preceded the write](../../file-write-times.md) (`mount_kill_keeps_modification_time`).
 
 **Tests.** The cases `mount_termination_keeps_modification_time` and `mount_termination_waits_for_write`.
