@@ -36,7 +36,8 @@ optional argument of the caller.
 **Open.** A section of a `character(:)` array has a wrong address with every dummy argument, because the compiler multiplies
 by [another length](fortran-deferred-length-section.md). With gfortran 16, so has a function's component pointer with a lower
 bound of 0 as `names`. With 12, `p => a` can copy an uninitialized `span`, which a put of `p` uses if it is plausible.
-Versions 13 and 14 are untested.
+Versions 13 and 14 are untested. All three faults also affect a program's own subroutine (fortran_faults_occur_without_module).
+So does the copy of `cells%salinity`: 12 and 15.2 make it for plain, `target`, `volatile` and `type(*)` dummy arguments. For `class(*)`, 15.2 copies and 12 passes a wrong address.
 
 **Cost.** With gfortran 13 and later, stack garbage can cause the refusal of a section of an assigned array, which 0.4.0 then
 transferred wrongly.
