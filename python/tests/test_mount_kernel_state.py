@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import fcntl
 import mmap
 import os
 import subprocess
@@ -15,7 +16,7 @@ import pytest
 import epochstore
 import test_mount
 from local_pool import start_local_pool
-from test_mount import CAN_UNSHARE, OTHER_NAMESPACE_PREFIX, SERVER_COUNT, mount_container, pause_servers
+from test_mount import CAN_UNSHARE, OTHER_NAMESPACE_PREFIX, SERVER_COUNT, mount_container, pause_servers, wait_until
 
 pytestmark = test_mount.pytestmark
 
@@ -93,4 +94,36 @@ def test_restored_directory_keeps_its_inode_number(run: epochstore.Run, mounts: 
     run.roll_back("before")
     (directory / "file").touch()
     assert (directory.stat().st_ino, [path.name for path in directory.iterdir()]) == (expected, ["file"])
+    os.close(descriptor)
+
+
+def test_file_that_another_host_renamed_keeps_its_locks_and_size(run: epochstore.Run, tmp_path: Path) -> None:
+    with (
+        mount_container(run, tmp_path / "first", "--local-locks") as first,
+        mount_container(run, tmp_path / "second") as second,
+        (first / "a").open("wb", buffering=0) as file,
+    ):
+        file.write(b"contents")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        (second / "a").rename(second / "b")
+        assert (first / "b").stat().st_ino == os.fstat(file.fileno()).st_ino
+        with (first / "b").open("rb") as other_file, pytest.raises(BlockingIOError):
+            fcntl.flock(other_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        (second / "b").rename(second / "c")
+        (first / "c").chmod(0o600)
+        os.truncate(first / "c", 3)
+        assert (read_kernel_size(file.fileno()), os.fstat(file.fileno()).st_mode & 0o777) == (3, 0o600)
+
+
+def test_open_directory_follows_the_moves_of_another_host(mounts: tuple[Path, Path]) -> None:
+    first, second = mounts
+    (first / "queued/job/output").mkdir(parents=True)
+    descriptor = os.open(first / "queued/job/output", os.O_PATH)
+    for source, target in (("queued/job", "running/job"), ("running/job", "running/renamed"), ("running", "done/all")):
+        (second / target).parent.mkdir(exist_ok=True)
+        (second / source).rename(second / target)
+        (output_path,) = second.glob("**/output")
+        expected = first / output_path.relative_to(second)
+        wait_until(lambda expected=expected: Path(f"/proc/self/fd/{descriptor}").readlink() == expected)  # type: ignore[misc]
+        assert os.stat("../..", dir_fd=descriptor).st_ino == output_path.parent.parent.stat().st_ino
     os.close(descriptor)

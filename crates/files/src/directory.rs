@@ -13,6 +13,7 @@ use crate::format::{
     decode_value,
 };
 use crate::metadata::StoredRecord;
+use crate::moves::build_move_key;
 use crate::transaction::Transaction;
 use crate::unlinked::build_unlinked_key;
 use crate::{Creator, FileError, FileSystem, ObservedNode, Result};
@@ -207,6 +208,17 @@ impl FileSystem {
         may_replace: bool,
         is_open: impl Fn(Node) -> bool,
     ) -> Result<Option<Node>> {
+        Ok(self.move_entry(source, target, may_replace, is_open).await?.1)
+    }
+
+    /// Like [`Self::rename_entry`], but first returns the node that has moved.
+    pub async fn move_entry(
+        &self,
+        source: (Node, &[u8]),
+        target: (Node, &[u8]),
+        may_replace: bool,
+        is_open: impl Fn(Node) -> bool,
+    ) -> Result<(Node, Option<Node>)> {
         let ((source_directory, source_name), (target_directory, target_name)) = (source, target);
         self.retry_conflicts(|| async {
             let mut transaction = self.begin_transaction()?;
@@ -216,7 +228,7 @@ impl FileSystem {
             self.commit_before_rename(node).await?;
             let unlinked = match transaction.read_entry(target_directory, target_name).await? {
                 Some(_) if !may_replace => return Err(FileError::AlreadyExists(quote_name(target_name))),
-                Some(_) if source == target => return Ok(None),
+                Some(_) if source == target => return Ok((node, None)),
                 // A concurrent call has done this rename between the two reads.
                 Some(replaced) if replaced == node => return Err(FileError::NotFound(quote_name(source_name))),
                 Some(replaced) => {
@@ -230,11 +242,14 @@ impl FileSystem {
             if node.kind == NodeKind::Directory && source_directory != target_directory {
                 transaction.change_parent(node, source_name, target_directory).await?;
             }
+            if node.kind == NodeKind::Directory {
+                transaction.put_value(&build_move_key(node.get_move_index()), &())?;
+            }
             transaction.remove_entry(source_directory, source_name, node)?;
             transaction.put_entry(target_directory, target_name, node)?;
             // With intents on both the target and the replaced record, two renames could each hold one and block the other.
             transaction.set_coordinating_key(&target_directory.locate_name(target_name).build_key(target_name));
-            transaction.commit().await.and(Ok(unlinked))
+            transaction.commit().await.and(Ok((node, unlinked)))
         })
         .await
     }

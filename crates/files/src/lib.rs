@@ -26,6 +26,7 @@ mod file_system;
 mod format;
 mod metadata;
 mod mount_source;
+mod moves;
 mod observed_node;
 mod open_files;
 mod paths;

@@ -2,10 +2,8 @@
 //!
 //! The caller is blocked until the reply, so its system call cannot change meanwhile.
 
-use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -13,9 +11,7 @@ use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, INodeNo, OpenAccMode, OpenFlags};
 use tokio::time::{sleep, timeout};
 
-use crate::blocking_calls::BlockingCalls;
 use crate::state::print_error;
-use crate::write_calls::read_memory;
 
 /// A caller that was preempted after sending its request shows no system call until it blocks.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -35,23 +31,6 @@ const POPULATING_CALLS: [libc::c_long; 7] = [
     libc::SYS_mlockall,
     libc::SYS_madvise,
 ];
-
-/// The rename that has caused a lookup.
-#[derive(PartialEq, Eq)]
-pub(crate) enum RenameCall {
-    /// This process may not trace the caller.
-    Possible,
-    /// The directory descriptor and the path of the source, and of the target.
-    Identified([(usize, Vec<u8>); 2]),
-}
-
-impl RenameCall {
-    /// Returns the last component of the source's path, and of the target's.
-    pub(crate) fn get_final_names(&self) -> Option<[&OsStr; 2]> {
-        let Self::Identified(paths) = self else { return None };
-        Some(paths.each_ref().map(|(_, path)| Path::new(OsStr::from_bytes(path)).file_name().unwrap_or_default()))
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct SystemCall {
@@ -160,30 +139,6 @@ async fn describe_transfer(
     let counters = poll_process_file(context, &format!("task/{thread_id}/io")).await.unwrap_or_default();
     let completed_count = parse_field(&counters, counter_name);
     Some(WriteCall { thread_id, flags, source, has_other_target, system_call, position, completed_count })
-}
-
-/// Returns `None` if the caller is known to be in another system call.
-pub(crate) async fn find_rename_call(context: &RequestContext, blocking_calls: &BlockingCalls) -> Option<RenameCall> {
-    let Some(SystemCall { number, arguments, .. }) = read_system_call(context).await else {
-        return Some(RenameCall::Possible);
-    };
-    let paths = match number {
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename => [(0, arguments[0]), (0, arguments[1])],
-        libc::SYS_renameat | libc::SYS_renameat2 => [(arguments[0], arguments[1]), (arguments[2], arguments[3])],
-        _ => return None,
-    };
-    let thread_id = context.pid() as libc::pid_t;
-    let read_paths = move || paths.map(|(descriptor, address)| (descriptor, read_path(thread_id, address)));
-    blocking_calls.run_memory_read(read_paths).await.map(RenameCall::Identified)
-}
-
-/// Returns the readable part of the string at `address` in the caller's memory.
-fn read_path(thread_id: libc::pid_t, address: usize) -> Vec<u8> {
-    let mut bytes = [0; libc::PATH_MAX as usize];
-    // The memory after the string may be unreadable.
-    read_memory(thread_id, &[[address, bytes.len()]], &mut bytes);
-    bytes.into_iter().take_while(|&byte| byte != 0).collect()
 }
 
 /// Returns whether the caller is known to be in `ftruncate`.
@@ -297,8 +252,6 @@ fn convert_i386_number(number: libc::c_long) -> libc::c_long {
         3 => libc::SYS_read,
         4 => libc::SYS_write,
         19 | 140 => libc::SYS_lseek,
-        38 => libc::SYS_rename,
-        302 | 353 => libc::SYS_renameat,
         93 | 194 => libc::SYS_ftruncate,
         118 | 148 => libc::SYS_fsync,
         145 => libc::SYS_readv,

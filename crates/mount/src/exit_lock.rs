@@ -6,7 +6,7 @@ use fuser::Errno;
 use fuser::asynchronous::Result;
 use tokio::sync::watch;
 
-/// The value is whether [`Self::stop_operations`] has begun.
+/// The value is whether operations are refused.
 #[derive(Default)]
 pub(crate) struct ExitLock(watch::Sender<bool>);
 
@@ -14,15 +14,19 @@ pub(crate) struct ExitLock(watch::Sender<bool>);
 pub(crate) type ExitGuard = watch::Receiver<bool>;
 
 impl ExitLock {
-    /// Fails with `ENOTCONN` once [`Self::stop_operations`] has begun.
+    /// Fails with `ENOTCONN` after [`Self::refuse_operations`].
     pub(crate) fn acquire_guard(&self) -> Result<ExitGuard> {
         let guard = self.0.subscribe();
         if *guard.borrow() { Err(Errno::ENOTCONN) } else { Ok(guard) }
     }
 
+    pub(crate) fn refuse_operations(&self) {
+        self.0.send_replace(true);
+    }
+
     /// Refuses further guards, and waits at most `timeout` for the existing ones.
     pub(crate) async fn stop_operations(&self, timeout: Duration) {
-        self.0.send_replace(true);
+        self.refuse_operations();
         let _ = tokio::time::timeout(timeout, self.0.closed()).await;
     }
 }

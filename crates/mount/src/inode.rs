@@ -1,7 +1,6 @@
 //! A node that the kernel references, and the transfers through its descriptors.
 
 use std::collections::HashMap;
-use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,12 +15,13 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::caller::reject_writable_mapping;
 use crate::kernel_size::KernelSize;
+use crate::locations::Location;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
 use crate::permissions::clear_set_id_bits;
 use crate::read_calls::PartialRead;
 use crate::state::{print_error, report_error};
-use crate::transfers::{ReadTarget, WriteTarget};
+use crate::transfers::{PartialAppend, ReadTarget, WriteTarget};
 use crate::write_calls::PartialCall;
 
 /// A read of pages that arrives within this time of a failed one is taken for its repetition, and fails too.
@@ -32,17 +32,11 @@ const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Inode {
     pub(crate) node: Node,
-    /// The id under which lookups report a directory, if that is not its inode number.
-    pub(crate) replacement_id: Mutex<Option<INodeNo>>,
+    pub(crate) location: Mutex<Location>,
     /// The result of the last creation or read of attributes.
     pub(crate) observed_node: Mutex<Option<ObservedNode>>,
     /// Shared during an open, and exclusive during a commit that destroys the file.
     pub(crate) destruction_lock: Arc<tokio::sync::RwLock<()>>,
-    /// The directory in which it was last found.
-    pub(crate) parent: Mutex<Node>,
-    /// The kernel's id of `parent` at that time. With replacement ids, one directory has several.
-    pub(crate) parent_id: Mutex<INodeNo>,
-    pub(crate) name: Mutex<OsString>,
     /// The latest attributes, with the time of their read.
     pub(crate) attributes: Mutex<Option<(Instant, FileAttr)>>,
     /// `None` for directories, links and snapshots, which have no pages that change.
@@ -56,7 +50,7 @@ pub(crate) struct Inode {
     pub(crate) time_lock: tokio::sync::RwLock<()>,
     /// Concurrent reloads of the kernel's size would make it ignore each other's replies.
     pub(crate) size_reload_lock: tokio::sync::Mutex<()>,
-    /// The file's alias resolves while a reload holds a clone of this.
+    /// The node's alias resolves while a reload holds a clone of this.
     pub(crate) alias_token: Arc<()>,
     open_state: Mutex<OpenState>,
     /// Held during the periodic tasks, so that an outage does not accumulate them.
@@ -72,6 +66,7 @@ struct OpenState {
     has_pages: bool,
     /// All descriptors write through this, so that they share their updates of the file's record.
     writer: Option<File>,
+    partial_append: Option<PartialAppend>,
 }
 
 struct Descriptor {
@@ -93,13 +88,10 @@ impl Inode {
     pub(crate) fn new(node: Node, notifier: Option<KernelNotifier>) -> Self {
         Self {
             node,
-            replacement_id: Mutex::default(),
+            location: Mutex::default(),
             observed_node: Mutex::default(),
             destruction_lock: Arc::default(),
-            parent: Node::ROOT.into(),
-            parent_id: INodeNo::ROOT.into(),
             attributes: Mutex::default(),
-            name: Mutex::default(),
             notifier,
             kernel_size: Mutex::default(),
             notification_lock: Default::default(),
@@ -117,12 +109,10 @@ impl Inode {
         INodeNo(self.node.get_inode_number())
     }
 
-    /// Records where the kernel is going to cache this inode. Returns whether it had another parent inode there.
-    pub(crate) fn record_location(&self, parent_id: INodeNo, parent: Node, name: &OsStr) -> bool {
-        *self.parent.lock() = parent;
-        let has_new_parent = std::mem::replace(&mut *self.parent_id.lock(), parent_id) != parent_id;
-        let has_had_name = !std::mem::replace(&mut *self.name.lock(), name.into()).is_empty();
-        has_new_parent && has_had_name
+    /// Records that the kernel needs no further lookup of this directory, unless its location is no longer `expected`.
+    pub(crate) fn confirm_location(&self, expected: &Location) {
+        let mut location = self.location.lock();
+        location.has_unconfirmed_move &= *location != *expected;
     }
 
     pub(crate) fn is_immutable(&self) -> bool {
@@ -183,6 +173,11 @@ impl Inode {
             Some(call) => calls.insert(thread_id, call),
             None => calls.remove(&thread_id),
         }
+    }
+
+    /// Sets the append in progress, and returns the previous one. The kernel runs one at a time.
+    pub(crate) fn replace_partial_append(&self, append: Option<PartialAppend>) -> Option<PartialAppend> {
+        std::mem::replace(&mut self.open_state.lock().partial_append, append)
     }
 
     /// Removes a thread's read in progress.
@@ -393,14 +388,14 @@ impl Inode {
         if is_admitted { Ok(byte_count) } else { Err(self.reject_size_change(Errno::ESTALE)) }
     }
 
-    /// Commits `data`. The inner error is the file's size, if that is not the `offset` of an unknown `target`.
+    /// Commits `data`, and returns its end. The inner error is the file's size, if `target` expects another.
     pub(crate) async fn write_bytes(
         &self,
         file_system: &FileSystem,
         (target, offset): (WriteTarget, u64),
         data: Bytes,
         clears_set_id_bits: bool,
-    ) -> Result<std::result::Result<(), u64>> {
+    ) -> Result<std::result::Result<u64, u64>> {
         let (writer, length) = (self.get_writer().ok_or(Errno::EBADF)?, data.len() as u64);
         if clears_set_id_bits {
             file_system.update_mode(self.node, clear_set_id_bits).await.map_err(report_error)?;
@@ -409,14 +404,14 @@ impl Inode {
         let result = match target {
             WriteTarget::Offset => writer.write_through_zero_copy(offset, data).await.and(Ok(Ok(offset + length))),
             WriteTarget::End => writer.append_at_size(None, data).await,
-            WriteTarget::Unknown => writer.append_at_size(Some(offset), data).await,
+            WriteTarget::ExpectedEnd(size) => writer.append_at_size(Some(size), data).await,
         };
         let end = result.map_err(report_error)?;
         if let Ok(end) = end {
             // The previous last page is padded with zeros.
             self.invalidate_pages(previous_size.min(end - length)..end).await;
         }
-        Ok(end.map(drop))
+        Ok(end)
     }
 
     /// Stores the modification time, if there have been writes since the previous call.

@@ -3,14 +3,17 @@
 mod backing_files;
 mod blocking_calls;
 mod caller;
+mod directory_moves;
 mod exit_lock;
 mod inode;
 mod interrupts;
 mod kernel_size;
+mod locations;
 mod lookups;
 mod maintenance;
 mod notifications;
 mod operations;
+mod own_lookups;
 mod page_cache;
 mod permissions;
 mod read_calls;
@@ -85,12 +88,15 @@ pub async fn serve_mount(
     std::thread::Builder::new().spawn(move || result_sender.send(session.run()))?;
     let result = tokio::select! {
         result = result_receiver => result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session panicked"))),
-        // This detaches the mount even while processes use it.
-        () = termination => unmounter.unmount(),
+        () = termination => {
+            state.change_lock.refuse_operations();
+            // This detaches the mount even while processes use it.
+            unmounter.unmount()
+        }
         never = state.run_maintenance() => match never {},
     };
     // A write sends notifications, and `close_files` must store its modification time.
-    state.stop_writes().await;
+    state.stop_changes().await;
     tokio::join!(state.blocking_calls.stop_calls(), state.close_files());
     state.backing_files.lock().take();
     result

@@ -1,17 +1,20 @@
 //! Looks up names. The kernel decides a rename or a removal from separate lookups, between which another host can move a
-//! node, so each thread's last lookup is kept.
+//! node, so each thread's last lookup of a directory is kept.
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochstore_files::{Node, NodeKind};
 use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, FileAttr, INodeNo};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
-use crate::caller::{RenameCall, find_rename_call};
+use crate::inode::Inode;
+use crate::own_lookups::is_own_thread;
 use crate::state::{InodeReference, MountState, report_error};
 
 /// Upper bound of the times that a call follows a name which other hosts keep replacing.
@@ -24,6 +27,8 @@ const HISTORY_LIFETIME: Duration = Duration::from_secs(3600);
 pub(crate) struct LookupHistory {
     last_lookups: Mutex<HashMap<u32, Lookup>>,
     stale_opens: Mutex<HashMap<u32, StaleOpen>>,
+    /// Each running lookup has a receiver.
+    running_lookups: Mutex<watch::Sender<()>>,
 }
 
 /// An open that has returned `ESTALE`, and whose repetition has not followed.
@@ -37,10 +42,7 @@ struct Lookup {
     time: Instant,
     parent: Node,
     name: OsString,
-    node: Node,
-    rename_call: Option<RenameCall>,
-    /// Whether a lookup of the rename's target has failed on account of this one.
-    has_refused_target: bool,
+    inode: Arc<Inode>,
 }
 
 impl LookupHistory {
@@ -54,6 +56,16 @@ impl LookupHistory {
         !is_repetition
     }
 
+    /// Returns whether this thread's lookups belong to the repetition of an open, and so not to a rename.
+    fn is_repeating_open(&self, thread_id: u32) -> bool {
+        thread_id != 0 && self.stale_opens.lock().get(&thread_id).is_some_and(|open| !open.has_failed_lookup)
+    }
+
+    pub(crate) async fn wait_for_running_lookups(&self) {
+        let lookups = std::mem::take(&mut *self.running_lookups.lock());
+        lookups.closed().await;
+    }
+
     fn record_failed_lookup(&self, thread_id: u32) {
         self.stale_opens.lock().entry(thread_id).and_modify(|open| open.has_failed_lookup = true);
     }
@@ -65,7 +77,7 @@ impl LookupHistory {
     /// Returns the node that the kernel takes a removal or a replacement of `name` to destroy.
     pub(crate) fn take_target(&self, context: &RequestContext, parent: Node, name: &OsStr) -> Option<Node> {
         let lookup = self.last_lookups.lock().remove(&context.pid())?;
-        (lookup.parent == parent && lookup.name == name).then_some(lookup.node)
+        (lookup.parent == parent && lookup.name == name).then_some(lookup.inode.node)
     }
 
     pub(crate) fn remove_expired_entries(&self) {
@@ -82,50 +94,42 @@ impl MountState {
         name: &OsStr,
     ) -> Result<(FileAttr, InodeReference<'_>)> {
         let parent = self.get_node(parent_id)?;
-        let last_lookups = &self.lookup_history.last_lookups;
-        let mut previous = last_lookups.lock().remove(&context.pid());
-        let rename_call = if self.is_snapshot() { None } else { find_rename_call(context, &self.blocking_calls).await };
+        // All threads outside this PID namespace have the id 0.
+        let (history, thread_id) = (&self.lookup_history, context.pid());
+        let _running_guard = history.running_lookups.lock().subscribe();
+        let previous = history.last_lookups.lock().remove(&thread_id);
+        if let Some(Lookup { inode, .. }) = &previous
+            && inode.location.lock().has_unconfirmed_move
+            // A lookup inside the directory shows that the kernel has moved it.
+            && inode.node != parent
+            && !is_own_thread(thread_id)
+        {
+            self.confirm_found_move(inode).await;
+        }
         for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
             let result = self.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error);
             let node = result.inspect_err(|_| self.lookup_history.record_failed_lookup(context.pid()))?;
-            let final_names = rename_call.as_ref().and_then(RenameCall::get_final_names);
-            let is_moved_source = |source: &mut Lookup| {
-                source.node == node
-                    && (source.parent != parent || source.name != name)
-                    && rename_call.is_some()
-                    && source.rename_call == rename_call
-                    && final_names.is_none_or(|names| names == [&source.name, name])
+            let mut reference = self.add_reference(node)?;
+            let inode = reference.inode.clone();
+            let is_source =
+                |source: &Lookup| source.inode.node == node && source.parent == parent && source.name != name;
+            let may_be_rename_target = (thread_id != 0).then(|| previous.as_ref().is_some_and(is_source));
+            let is_directory = node.get_kind() == NodeKind::Directory;
+            let replacement_id = {
+                let (mut location, allocate_id) = (inode.location.lock(), || self.allocate_replacement_id());
+                location.record_lookup(node.get_kind(), (parent_id, parent), name, may_be_rename_target, allocate_id);
+                location.replacement_id
             };
-            if let Some(source) = previous.take_if(is_moved_source) {
-                // For a target that equals the source, the kernel would return success without a request. `ESTALE` makes it
-                // repeat the call, or for a cached name first this lookup. Another call may fail only once.
-                if rename_call != Some(RenameCall::Possible) && !source.has_refused_target {
-                    last_lookups.lock().insert(context.pid(), Lookup { has_refused_target: true, ..source });
-                }
-                return Err(Errno::ESTALE);
+            if let Some(id) = replacement_id.filter(|_| is_directory || !history.is_repeating_open(thread_id)) {
+                reference.id = id;
             }
-            let reference = self.add_reference(node)?;
-            let inode = &reference.inode;
-            let has_new_parent = inode.record_location(parent_id, parent, name);
-            if has_new_parent && final_names.is_some_and(|names| names.contains(&name)) {
-                // During a rename's final lookups the kernel cannot move its cached name of a directory, and would fail.
-                self.replace_directory_id(node);
-            }
-            let attributes = match self.get_cached_attributes(inode).await {
+            let attributes = match self.get_cached_attributes(&inode).await {
                 Err(errno) if errno == Errno::ESTALE => continue,
                 result => result?,
             };
-            // All threads outside this PID namespace have the id 0.
-            if context.pid() != 0 && (rename_call.is_some() || node.get_kind() == NodeKind::Directory) {
-                let lookup = Lookup {
-                    time: Instant::now(),
-                    parent,
-                    name: name.into(),
-                    node,
-                    rename_call,
-                    has_refused_target: false,
-                };
-                last_lookups.lock().insert(context.pid(), lookup);
+            if is_directory {
+                let lookup = Lookup { time: Instant::now(), parent, name: name.into(), inode };
+                history.last_lookups.lock().insert(thread_id, lookup);
             }
             return Ok((attributes, reference));
         }

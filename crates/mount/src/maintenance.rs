@@ -19,7 +19,7 @@ const UNLINKED_LIFETIME: Duration = Duration::from_secs(600);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(60);
 /// How often the kernel learns the size of each open file.
 const SIZE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// How long the exit waits for running commits of writes. Without an outage their callers then learn the result.
+/// How long the exit waits for running changes. Without an outage their callers then learn the result.
 const EXIT_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the exit waits for the remaining requests of committed calls. The kernel can end a call without a message.
 const EXIT_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +38,7 @@ impl MountState {
         tokio::select! {
             never = self.repeat_for_open_files(EXPIRY_INTERVAL, expire_pages) => never,
             never = self.repeat_for_open_files(SIZE_REFRESH_INTERVAL, refresh_size), if !self.is_snapshot() => never,
+            never = self.follow_directory_moves(), if !self.is_snapshot() => never,
             never = self.renew_unlinked_files() => never,
             never = self.expire_lookup_history() => never,
             never = self.collect_abandoned_files(), if self.file_system.is_writable() => never,
@@ -96,9 +97,9 @@ impl MountState {
         is_unused
     }
 
-    /// Refuses new writes, and lets running ones finish. One whose commit exceeds `EXIT_COMMIT_TIMEOUT` fails.
-    pub(crate) async fn stop_writes(&self) {
-        self.write_commit_lock.stop_operations(EXIT_COMMIT_TIMEOUT).await;
+    /// Refuses new changes, and lets running ones finish. A write whose commit exceeds `EXIT_COMMIT_TIMEOUT` fails.
+    pub(crate) async fn stop_changes(&self) {
+        self.change_lock.stop_operations(EXIT_COMMIT_TIMEOUT).await;
         let timeout = if self.is_disconnected() { Duration::ZERO } else { EXIT_REPLY_TIMEOUT };
         self.write_reply_lock.stop_operations(timeout).await;
     }

@@ -68,12 +68,13 @@ impl Operations {
         let build_reply = async {
             let (reference, file_system) = (self.state.add_reference(observed.metadata.node)?, &self.state.file_system);
             let inode = reference.inode.clone();
-            inode.record_location(parent_id, parent, name);
+            inode.location.lock().set_name((parent_id, parent), name);
             let attributes = self.state.record_observation(&inode, observed.clone());
             let attributes = self.state.prepare_attributes(&inode, read_time, attributes).await?;
             let descriptor = match flags {
                 Some(flags) => {
                     let file = file_system.open_observed_node(&observed, true).map_err(report_error)?;
+                    file.record_empty_state(read_time.into());
                     Some(self.open_descriptor(context, &inode, file, flags).await?)
                 }
                 None => None,
@@ -114,18 +115,20 @@ impl Operations {
         name: &OsStr,
         flags: OpenFlags,
     ) -> Result<(EntryResponse, OpenResponse)> {
-        let (mut attributes, reference) = run_query(context, self.state.look_up_name(context, parent, name)).await?;
+        let (mut attributes, mut reference) =
+            run_query(context, self.state.look_up_name(context, parent, name)).await?;
         let inode = reference.inode.clone();
+        inode.location.lock().retire_id(std::mem::replace(&mut reference.id, inode.get_number()));
         if let Some(credentials) = self.state.read_credentials(context).await {
             credentials.check_open(&attributes, flags)?;
         }
         let is_truncation = flags.0 & libc::O_TRUNC != 0 && attributes.size > 0;
         let repetition = if is_truncation { Repetition::Unsafe } else { Repetition::Safe };
         if is_truncation {
-            let node = inode.node;
+            let target = inode.clone();
             let truncate = |state: Arc<MountState>| async move {
-                state.file_system.update_mode(node, clear_set_id_bits).await.map_err(report_error)?;
-                state.truncate_file(node, 0).await
+                state.file_system.update_mode(target.node, clear_set_id_bits).await.map_err(report_error)?;
+                state.truncate_file(&target, 0).await
             };
             self.state.run_change(context, repetition, truncate).await?;
             attributes = run_cancellable(context, repetition, self.state.read_attributes(&inode)).await?;
@@ -232,8 +235,9 @@ impl AsyncFilesystem for Operations {
     }
 
     async fn lookup(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        if let Some(inode) = self.state.resolve_alias(context, name) {
-            let reference = self.state.add_reference(inode.node)?;
+        if let Some((id, inode)) = self.state.resolve_alias(context, name) {
+            let mut reference = self.state.add_reference(inode.node)?;
+            reference.id = id;
             return Ok(build_entry(run_query(context, self.state.read_attributes(&inode)).await?, reference));
         }
         let (attributes, reference) = run_query(context, self.state.look_up_name(context, parent, name)).await?;
@@ -276,6 +280,11 @@ impl AsyncFilesystem for Operations {
         _: bool,
     ) -> Result<AttrResponse> {
         let (inode, size) = (self.state.get_inode(number)?, changes.size);
+        if size.is_some() && number != inode.get_number() {
+            // The kernel repeats the call with the inode that has the file's size and pages.
+            inode.location.lock().retire_id(number);
+            return Err(Errno::ESTALE);
+        }
         if let Some(size) = size.filter(|&size| handle.is_some() && inode.kernel_size.lock().is_candidate(size))
             // The kernel's own truncation clears no set-ID bits.
             && changes.mode.is_none()
@@ -326,7 +335,7 @@ impl AsyncFilesystem for Operations {
             }
             if let Some(size) = size {
                 inode.check_truncation(size)?;
-                state.truncate_file(inode.node, size).await?;
+                state.truncate_file(&inode, size).await?;
             }
             // Otherwise the close would replace the time, on account of earlier writes.
             if attributes.modification_time.is_some() {
@@ -345,7 +354,9 @@ impl AsyncFilesystem for Operations {
             Some(guard) => guard,
             None => inode.lock_notifications().await,
         };
-        inode.record_own_permissions(read_time, attributes);
+        if number == inode.get_number() {
+            inode.record_own_permissions(read_time, attributes);
+        }
         let updated = inode.announce_attributes(guard, read_time, updated, size.is_some()).await?;
         Ok(AttrResponse::new(get_lifetime(&updated), updated))
     }
@@ -436,18 +447,15 @@ impl AsyncFilesystem for Operations {
                 state.get_inode(INodeNo(node.get_inode_number())).is_ok()
             };
             let (source, target) = ((parent, &name[..]), (new_parent, &new_name[..]));
-            let result = file_system.rename_entry(source, target, flags.is_empty(), is_referenced).await;
+            let result = file_system.move_entry(source, target, flags.is_empty(), is_referenced).await;
             state.invalidate_attributes(parent);
             state.invalidate_attributes(new_parent);
-            let replaced = result.map_err(report_error)?;
+            let (node, replaced) = result.map_err(report_error)?;
             state.unlinked_files.lock().extend(replaced);
             kernel_target.into_iter().chain(destroyed.into_inner()).for_each(|node| state.replace_directory_id(node));
             // A later lookup must not take this move for another host's.
-            if parent != new_parent
-                && let Ok(node) = state.file_system.look_up_entry(new_parent, &new_name).await
-                && let Ok(inode) = state.get_inode(INodeNo(node.get_inode_number()))
-            {
-                inode.record_location(new_parent_id, new_parent, OsStr::from_bytes(&new_name));
+            if let Ok(inode) = state.get_inode(INodeNo(node.get_inode_number())) {
+                inode.location.lock().set_name((new_parent_id, new_parent), OsStr::from_bytes(&new_name));
             }
             Ok(())
         };
@@ -486,6 +494,12 @@ impl AsyncFilesystem for Operations {
 
     async fn open(&self, context: &RequestContext, number: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
         let inode = self.state.get_inode(number)?;
+        if number != inode.get_number() {
+            // The kernel repeats the call with the inode that has the file's locks and pages.
+            inode.location.lock().retire_id(number);
+            self.state.lookup_history.request_open_retry(context.pid(), false);
+            return Err(Errno::ESTALE);
+        }
         let open = async {
             if let Some((credentials, attributes)) = self.state.prepare_permission_check(context, &inode).await {
                 credentials.check_open(&attributes, flags)?;
@@ -638,7 +652,7 @@ impl AsyncFilesystem for Operations {
                 let inode = self.state.get_inode(number)?;
                 let query = async { self.state.file_system.list_entries(inode.node).await.map_err(report_error) };
                 let entries = run_query(context, query).await?;
-                let links = [(".", inode.node), ("..", *inode.parent.lock())];
+                let links = [(".", inode.node), ("..", inode.location.lock().parent)];
                 let links = links.map(|(name, node)| DirectoryEntry { name: name.into(), node });
                 let listing: Arc<[_]> = links.into_iter().chain(entries).collect();
                 self.state.listings.lock().insert(handle, listing.clone());

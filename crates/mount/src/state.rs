@@ -51,9 +51,9 @@ pub(crate) struct MountState {
     /// The listing of each open directory handle that has been read.
     pub(crate) listings: Mutex<HashMap<FileHandle, Arc<[DirectoryEntry]>>>,
     pub(crate) detached_changes: DetachedChanges,
-    /// Held during the commit of a write.
-    pub(crate) write_commit_lock: ExitLock,
-    /// Held from the end of that commit to the reply to its last request.
+    /// Held during every call that changes the pool.
+    pub(crate) change_lock: ExitLock,
+    /// Held from the end of a write's commit to the reply to its last request.
     pub(crate) write_reply_lock: ExitLock,
     pub(crate) call_budget: Arc<WriteBudget>,
     pub(crate) blocking_calls: BlockingCalls,
@@ -61,6 +61,8 @@ pub(crate) struct MountState {
     next_handle: AtomicU64,
     /// Each inode with the count of its references. Those to a replacement id also count for the inode number.
     inodes: Mutex<HashMap<INodeNo, (Arc<Inode>, u64)>>,
+    /// The directories of `inodes`, except the root.
+    subdirectories: Mutex<HashMap<INodeNo, Arc<Inode>>>,
     space: tokio::sync::Mutex<Option<(Instant, Result<Space>)>>,
 }
 
@@ -68,6 +70,8 @@ pub(crate) struct MountState {
 pub(crate) struct InodeReference<'a> {
     state: &'a MountState,
     pub(crate) inode: Arc<Inode>,
+    /// The id under which the kernel gets the reference.
+    pub(crate) id: INodeNo,
     is_transferred: bool,
 }
 
@@ -79,12 +83,12 @@ pub(crate) struct Space {
 }
 
 impl InodeReference<'_> {
-    /// Returns the id under which the kernel gets the reference.
     pub(crate) fn transfer_to_kernel(mut self) -> INodeNo {
         self.is_transferred = true;
-        let Some(id) = *self.inode.replacement_id.lock() else { return self.inode.get_number() };
-        self.state.inodes.lock().entry(id).or_insert_with(|| (self.inode.clone(), 0)).1 += 1;
-        id
+        if self.id != self.inode.get_number() {
+            self.state.inodes.lock().entry(self.id).or_insert_with(|| (self.inode.clone(), 0)).1 += 1;
+        }
+        self.id
     }
 }
 
@@ -108,13 +112,14 @@ impl MountState {
             unlinked_files: Mutex::default(),
             listings: Mutex::default(),
             detached_changes: DetachedChanges::default(),
-            write_commit_lock: ExitLock::default(),
+            change_lock: ExitLock::default(),
             write_reply_lock: ExitLock::default(),
             call_budget: WriteBudget::new(CALL_BUDGET_BYTES),
             blocking_calls: BlockingCalls::default(),
             lookup_history: LookupHistory::default(),
             next_handle: AtomicU64::new(0),
             inodes: Mutex::new([(INodeNo::ROOT, (Arc::new(Inode::new(Node::ROOT, None)), 1))].into()),
+            subdirectories: Mutex::default(),
             space: Default::default(),
         }
     }
@@ -140,14 +145,18 @@ impl MountState {
         let mut inodes = self.inodes.lock();
         let (inode, reference_count) = inodes.entry(number).or_insert_with(|| {
             let notifier = self.notifier.get().filter(|_| node.get_kind() == NodeKind::File);
-            (Arc::new(Inode::new(node, notifier.cloned())), 0)
+            let inode = Arc::new(Inode::new(node, notifier.cloned()));
+            if node.get_kind() == NodeKind::Directory {
+                self.subdirectories.lock().insert(number, inode.clone());
+            }
+            (inode, 0)
         });
         if inode.node != node {
             // Two random 63-bit inode numbers are equal.
             return Err(Errno::EOVERFLOW);
         }
         *reference_count += 1;
-        Ok(InodeReference { state: self, inode: inode.clone(), is_transferred: false })
+        Ok(InodeReference { state: self, inode: inode.clone(), id: number, is_transferred: false })
     }
 
     /// Returns the node if these were its last references.
@@ -159,6 +168,7 @@ impl MountState {
             *reference_count = reference_count.saturating_sub(count);
             if *reference_count == 0 {
                 inodes.remove(&id);
+                self.subdirectories.lock().remove(&id);
             }
         }
         (!inodes.contains_key(&inode.get_number())).then_some(inode.node)
@@ -168,8 +178,25 @@ impl MountState {
     /// empty for good once it has seen its removal, although a rollback may restore it, or another host have moved it first.
     pub(crate) fn replace_directory_id(&self, node: Node) {
         if let (NodeKind::Directory, Ok(inode)) = (node.get_kind(), self.get_inode(INodeNo(node.get_inode_number()))) {
-            *inode.replacement_id.lock() = Some(INodeNo(REPLACEMENT_ID_MIN + self.allocate_handle().0));
+            inode.location.lock().replacement_id = Some(self.allocate_replacement_id());
         }
+    }
+
+    pub(crate) fn allocate_replacement_id(&self) -> INodeNo {
+        INodeNo(REPLACEMENT_ID_MIN + self.allocate_handle().0)
+    }
+
+    /// Returns the ids under which the kernel may have `inode`.
+    pub(crate) fn list_ids(&self, inode: &Inode) -> Vec<INodeNo> {
+        self.inodes.lock().iter().filter(|(_, (other, _))| other.node == inode.node).map(|(&id, _)| id).collect()
+    }
+
+    pub(crate) fn has_subdirectories(&self) -> bool {
+        !self.subdirectories.lock().is_empty()
+    }
+
+    pub(crate) fn list_subdirectories(&self) -> Vec<Arc<Inode>> {
+        self.subdirectories.lock().values().cloned().collect()
     }
 
     /// Returns guards that delay opens of `node`, or `None` if it is open or being opened.
@@ -179,13 +206,14 @@ impl MountState {
         (!self.open_files.lock().contains_key(&node)).then_some((guard, reference))
     }
 
-    /// Runs a call that changes the pool, until it ends or a signal interrupts it.
+    /// Runs a call that changes the pool, until it ends or a signal interrupts it. Fails with `ENOTCONN` during the exit.
     pub(crate) async fn run_change<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         self: &Arc<Self>,
         context: &RequestContext,
         repetition: Repetition,
         change: impl FnOnce(Arc<Self>) -> F,
     ) -> Result<T> {
+        let _guard = self.change_lock.acquire_guard()?;
         let interruption = wait_for_interruption(context, repetition);
         self.detached_changes.run_change(interruption, change(self.clone()).boxed()).await
     }
@@ -268,8 +296,12 @@ impl MountState {
         Ok(FileAttr { blksize, ..attributes })
     }
 
-    pub(crate) async fn truncate_file(&self, node: Node, size: u64) -> Result<()> {
-        self.file_system.open_node(node, true).await.map_err(report_error)?.set_size(size).await.map_err(report_error)
+    pub(crate) async fn truncate_file(&self, inode: &Inode, size: u64) -> Result<()> {
+        let file = match inode.get_writer() {
+            Some(file) => file,
+            None => self.file_system.open_node(inode.node, true).await.map_err(report_error)?,
+        };
+        file.set_size(size).await.map_err(report_error)
     }
 
     /// Updates the kernel's size, at which `copy_file_range` ends without asking for a current one.

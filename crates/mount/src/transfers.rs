@@ -31,8 +31,20 @@ pub(crate) enum WriteTarget {
     Offset,
     /// The request's offset is the kernel's size, which misses other hosts' writes.
     End,
-    /// Either of those, so the offset must be the end of the file.
-    Unknown,
+    /// The end of the file, which must be at this offset: the write may be either of those, or may continue an append.
+    ExpectedEnd(u64),
+}
+
+/// A request with at least this length may have all of its 256 pages, so its call may have further bytes.
+const FULL_REQUEST_BYTES_MIN: usize = 255 * 4096 + 1;
+
+/// An append whose last request was full, and whose call has an unknown length.
+#[derive(Clone, Copy)]
+pub(crate) struct PartialAppend {
+    handle: FileHandle,
+    /// The offset that the kernel passes for the call's next request.
+    next_offset: u64,
+    stored_end: u64,
 }
 
 impl Inode {
@@ -70,7 +82,9 @@ impl Inode {
         match call.map(|call| call.flags) {
             Some(flags) if flags & libc::RWF_APPEND != 0 => Ok(WriteTarget::End),
             Some(flags) if !has_append_mode || flags & libc::RWF_NOAPPEND != 0 => Ok(WriteTarget::Offset),
-            None if !has_append_mode => Ok(if may_be_kernel_size { WriteTarget::Unknown } else { WriteTarget::Offset }),
+            None if !has_append_mode => {
+                Ok(if may_be_kernel_size { WriteTarget::ExpectedEnd(offset) } else { WriteTarget::Offset })
+            }
             // This is `RWF_NOAPPEND`, which older kernels refuse in the same way.
             None if !may_be_kernel_size => Err(Errno::EOPNOTSUPP),
             _ => Ok(WriteTarget::End),
@@ -109,8 +123,22 @@ impl MountState {
             if self.is_disconnected() {
                 return Err(Errno::ENOTCONN);
             }
-            let target = inode.find_write_target(call, open_flags, offset)?;
-            reply_guard = Some(self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?);
+            let target = match (inode.find_write_target(call, open_flags, offset)?, inode.replace_partial_append(None))
+            {
+                (WriteTarget::End, Some(append))
+                    if call.is_none() && (append.handle, append.next_offset) == (handle, offset) =>
+                {
+                    WriteTarget::ExpectedEnd(append.stored_end)
+                }
+                (target, _) => target,
+            };
+            let (stored_end, guard) =
+                self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?;
+            if call.is_none() && request.len() >= FULL_REQUEST_BYTES_MIN {
+                let next_offset = offset + request.len() as u64;
+                inode.replace_partial_append(Some(PartialAppend { handle, next_offset, stored_end }));
+            }
+            reply_guard = Some(guard);
         }
         inode.replace_partial_call(
             handle,
@@ -120,7 +148,8 @@ impl MountState {
         Ok(())
     }
 
-    /// Commits `data`, for which the kernel has passed `offset`. The caller finishes the increase of the kernel's size.
+    /// Commits `data`, for which the kernel has passed `offset`, and returns its end in the file. The caller
+    /// finishes the increase of the kernel's size.
     pub(crate) async fn commit_write(
         self: &Arc<Self>,
         context: &RequestContext,
@@ -128,19 +157,24 @@ impl MountState {
         (target, offset): (WriteTarget, u64),
         data: Bytes,
         clears_set_id_bits: bool,
-    ) -> Result<ExitGuard> {
-        let _commit_guard = self.write_commit_lock.acquire_guard()?;
+    ) -> Result<(u64, ExitGuard)> {
         inode.begin_size_increase(offset + data.len() as u64)?;
         let write = |state: Arc<Self>| {
             let inode = inode.clone();
-            async move { inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await }
+            async move {
+                match inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await? {
+                    // After `stop_changes`, a success could have a short count.
+                    Ok(end) => Ok(Ok((end, state.write_reply_lock.acquire_guard()?))),
+                    Err(size) => Ok(Err(size)),
+                }
+            }
         };
-        let Err(size) = self.run_change(context, Repetition::Unsafe, write).await? else {
-            // After `stop_writes`, a success could lack its modification time, or have a short count.
-            return self.write_reply_lock.acquire_guard();
+        let size = match self.run_change(context, Repetition::Unsafe, write).await? {
+            Ok(success) => return Ok(success),
+            Err(size) => size,
         };
         print_error(format_args!(
-            "a write at offset={offset} of inode {} may be an append, but another host has changed the size to {size}. \
+            "a write at offset={offset} of inode {} may be part of an append, but another host has changed the size to {size}. \
              The write came through io_uring or AIO, or this mount may not trace its caller",
             inode.get_number().0
         ));

@@ -142,7 +142,7 @@ pub(crate) fn sum_lengths(ranges: &[MemoryRange]) -> usize {
 }
 
 /// Returns whether `target` could be filled from `ranges`. This blocks while their pages are read.
-pub(crate) fn read_memory(thread_id: libc::pid_t, ranges: &[MemoryRange], target: &mut [u8]) -> bool {
+fn read_memory(thread_id: libc::pid_t, ranges: &[MemoryRange], target: &mut [u8]) -> bool {
     let mut target = IoSliceMut::new(target);
     let mut read = || {
         // SAFETY: both lists have the layout of `iovec`, only `target` is written, and the kernel checks the other addresses.

@@ -1,0 +1,29 @@
+# Renames by other hosts, without reading system calls
+
+**Problem.** The kernel decides three things from its cache of names. It completes a rename without a request if both lookups give one inode, so two
+hosts could both claim a job. It refuses to move a cached directory while any rename holds its lock. It resolves `..` and `getcwd` alone.
+The mount read each lookup's system call and paths from `/proc`. That failed for untraceable callers, and left `..` wrong for ever.
+
+**Files.** A file that is found under a new name gets a temporary node id, so a rename always reaches the pool. An `open` or truncation of that id
+returns `ESTALE` and retires it, and the kernel repeats the call with the permanent id. So a file's locks, pages and size stay in one inode.
+A rename holds its directories' locks during both lookups, so no other call can cache and retire the new id between them.
+
+**Directories.** A working directory keeps its path only under its id. So a directory gets a new id only if one thread finds it under two names of one parent
+in consecutive lookups, before the mount has applied the move. For callers outside the PID namespace, any such new name counts. Between two parents
+the kernel refuses by itself, and the mount applies the move before it answers the repetition's first lookup.
+
+**`..` and `getcwd`.** A directory's rename puts one of 64 keys. A mount reads them in one request per second, checks the cached directories of a changed
+key, and looks up the new path of each that has moved, which moves it in the kernel.
+
+| option | result |
+|---|---|
+| `ESTALE` for the second lookup | The kernel ignores it while it revalidates a cached name, and a second one fails calls that are no renames. |
+| a permanent new id for a file, or `ESTALE` while it is open | Not built: a log that another host rotates could not be opened here until its last close. |
+| `default_permissions`, and failing a moved directory's `getattr`, as bindfs does | Not built: every relative path of a job in that directory would fail. It also enforces modes, adds a `getattr` to each open, and is still stale while attributes are cached. With 1 s, bindfs returns the old parent too. |
+| one key for all renames | Each rename would make every mount check all its directories. |
+
+**Gain.** A lookup reads nothing from `/proc`, and a rename between directories takes 24 lookups instead of 25. Four known failures pass:
+`mount_unidentified_rename_succeeds_twice`, `mount_unidentified_directory_rename_fails`, `mount_lookup_fails_during_unrelated_rename` and `mount_parent_of_moved_directory`.
+The third still failed for 5 of 20 directories until the mount's own lookup repeated after `ESTALE`, because the kernel only tries its rename lock.
+
+**Limit.** `..` is the old parent until the next poll. Until then, a `renameat` of the moved directory whose paths have no directory component can fail with `ESTALE`.
