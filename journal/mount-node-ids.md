@@ -26,4 +26,4 @@ key, and looks up the new path of each that has moved, which moves it in the ker
 `mount_unidentified_rename_succeeds_twice`, `mount_unidentified_directory_rename_fails`, `mount_lookup_fails_during_unrelated_rename` and `mount_parent_of_moved_directory`.
 The third still failed for 5 of 20 directories until the mount's own lookup repeated after `ESTALE`, because the kernel only tries its rename lock.
 
-**Limit.** `..` is the old parent until the next poll. Until then, a `renameat` of the moved directory whose paths have no directory component can fail with `ESTALE`.
+**Limit.** `..` is the old parent until the next poll. Until then, a `renameat` of the moved directory whose paths have no directory component waits for a lookup that its own lock blocks. After 1 s the directory gets a new id instead.

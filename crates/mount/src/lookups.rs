@@ -98,6 +98,7 @@ impl MountState {
         let (history, thread_id) = (&self.lookup_history, context.pid());
         let _running_guard = history.running_lookups.lock().subscribe();
         let previous = history.last_lookups.lock().remove(&thread_id);
+        let mut immovable_directory = None;
         if let Some(Lookup { inode, .. }) = &previous
             && inode.location.lock().has_unconfirmed_move
             // A lookup inside the directory shows that the kernel has moved it.
@@ -105,6 +106,7 @@ impl MountState {
             && !is_own_thread(thread_id)
         {
             self.confirm_found_move(inode).await;
+            immovable_directory = inode.location.lock().has_unconfirmed_move.then_some(inode.node);
         }
         for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
             let result = self.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error);
@@ -118,6 +120,10 @@ impl MountState {
             let replacement_id = {
                 let (mut location, allocate_id) = (inode.location.lock(), || self.allocate_replacement_id());
                 location.record_lookup(node.get_kind(), (parent_id, parent), name, may_be_rename_target, allocate_id);
+                if immovable_directory == Some(node) {
+                    // This repetition of a rename already holds the lock that prevents the move.
+                    location.replacement_id = Some(allocate_id());
+                }
                 location.replacement_id
             };
             if let Some(id) = replacement_id.filter(|_| is_directory || !history.is_repeating_open(thread_id)) {
