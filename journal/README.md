@@ -129,6 +129,8 @@ current ones.
 - [ior](ior.md): 256 ranks against the disk limit, the reduction of collective writes, and a new pool's first write.
 - [public-errors](public-errors.md): why applications have their own error enum, and why most variants keep a message.
 - [file-consistency](file-consistency.md): reads at one epoch, ordered blocks, truncation and appends.
+- [file-write-times](file-write-times.md): storing the modification time before a write, and why not in its commit.
+- [mount-node-ids](mount-node-ids.md): other hosts' renames, `..` and the kernel's cache of names.
 - [mount](mount.md): committing each write, keeping the kernel's zero padding out of reads, and signals.
 - [boxes-and-runs](boxes-and-runs.md): gets and coverage without work per element or per pair of boxes.
 - [overwritten-units](overwritten-units.md): which equal streams a commit drops, and who frees overwritten units.

@@ -29,7 +29,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 - [cancelled-write-keeps-time](files/cancelled-write-keeps-time.md): A cancelled write changed a file without its modification time.
 - [concurrent-renames](files/concurrent-renames.md): Concurrent renames to one name blocked each other.
-- [failed-write-modification-time](files/failed-write-modification-time.md): Writes before a failed one do not advance the modification time (partly open).
+- [failed-write-modification-time](files/failed-write-modification-time.md): Writes before a failed one did not advance the modification time.
 - [file-reservation-after-rollback](files/file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
 - [interrupted-write-keeps-time](files/interrupted-write-keeps-time.md): An interrupted large write changed a file without its modification time.
 - [map-during-file-move](files/map-during-file-move.md): A start could prefer the pool service's old directory.
@@ -113,7 +113,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [mount-deadlocks](mount/mount-deadlocks.md): The mount waited for itself.
 - [mount-exit-modification-time](mount/mount-exit-modification-time.md): Writes during a mount's exit kept the old modification time.
 - [mount-exit-short-count](mount/mount-exit-short-count.md): When a mount ends, a stored write can return a short count.
-- [mount-exit-truncates-files](mount/mount-exit-truncates-files.md): An exiting mount refuses writes but still truncates files (open).
+- [mount-exit-truncates-files](mount/mount-exit-truncates-files.md): An exiting mount refused writes but still truncated files.
 - [mount-exit](mount/mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
 - [mount-forced-unmount](mount/mount-forced-unmount.md): A forced unmount stored a part of a write twice.
 - [mount-handled-signals](mount/mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
@@ -131,6 +131,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [mount-size-after-rename](mount/mount-size-after-rename.md): The mount could not lower the kernel's size of a renamed file.
 - [mount-torn-read](mount/mount-torn-read.md): A long read on a mount mixed two writes.
 - [mount-truncation-set-id-bits](mount/mount-truncation-set-id-bits.md): A truncation kept set-ID bits that another host had set.
+- [mount-unidentified-append](mount/mount-unidentified-append.md): Another host's append could fall inside an unidentified one.
 - [mount-untraceable-callers](mount/mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
 
 ## mpiio
