@@ -26,7 +26,7 @@ class ExpectedFailure:
 
 def load_expected_failures() -> dict[str, ExpectedFailure]:
     rows = read_table(CASES_DIRECTORY / "expected_failures.tsv")
-    return {row["case"]: ExpectedFailure(row["pattern"], row.get("occurrence") == "deterministic") for row in rows}
+    return {row["case"]: ExpectedFailure(row["pattern"], row["occurrence"] == "deterministic") for row in rows}
 
 
 def classify_result(name: str, has_passed: bool, detail: str, expected_failure: ExpectedFailure | None) -> Result:

@@ -47,7 +47,7 @@ def list_errors() -> Iterator[str]:
     )
     yield from (f"{count} cases have name={name}" for name, count in case_counts.items() if count > 1)
     for row in rows:
-        if not row["pattern"] or row.get("occurrence") not in ("deterministic", "intermittent"):
+        if not row["pattern"] or row["occurrence"] not in ("deterministic", "intermittent"):
             yield f"expected_failures.tsv: {row['case']} needs a pattern, and `deterministic` or `intermittent`"
     for row in read_table(CASES_DIRECTORY / "resources.tsv"):
         if not any(path.with_suffix("").match(row["cases"]) for path in case_paths):
