@@ -1,29 +1,49 @@
-"""`close` of `fsspec.open(URL, "wb", compression="gzip").open()` must raise if a quota has refused the file's writes.
+"""Closing only a gzip stream or a zip member raises no failed write, in the pool as on a local file. The cause is fsspec.
 
-The control has no compression.
-Promise: FS1 (close makes writes durable, or reports the first failure). Kind: ordinary fault.
+In the pool the process must then exit with a failure. The control also closes the enclosing object, which must raise.
+Promise: FS1 (close makes writes durable, or reports the first failure). Kind: a quota, and `RLIMIT_FSIZE` locally.
 """
 
 import os
+import subprocess
+import sys
 
-import fsspec
+from support import IS_CONTROL, MIB, assert_equal, assert_true, run_case
 
-import epochstore.files
-from support import IS_CONTROL, MIB, assert_true, capture_refusal, run_case
-
-
-def write_file():
-    file = fsspec.open("epochstore://run/output", "wb", compression=None if IS_CONTROL else "gzip").open()
-    file.write(os.urandom(3 * MIB))
-    file.close()
+PROGRAM = """
+import os, resource, sys, fsspec, epochstore.files
+url, archive_format, byte_count, is_control = sys.argv[1:]
+if archive_format == "gzip":
+    owner = open_file = fsspec.open(url, "wb", compression="gzip")
+else:
+    open_file = fsspec.open(f"zip://member::{url}", "wb", zip={"mode": "w"})
+    owner = open_file.fs
+file = open_file.open()
+if url.startswith("file:"):
+    # This admits a zip member with its header, but not the directory of the archive.
+    resource.setrlimit(resource.RLIMIT_FSIZE, (int(byte_count) + 60 if archive_format == "zip" else 0,) * 2)
+file.write(os.urandom(int(byte_count)))
+file.close()
+if is_control == "True":
+    owner.close()
+print("closed")
+"""
 
 
 def check_behaviour(pool):
-    pool.run_command("container", "create", "run", "--quota", "2MiB")
-    error = capture_refusal(write_file, epochstore.NoSpaceError)
-    size = epochstore.files.FileSystem("run").size("output")
-    assert_true(error is not None, f"write and close succeeded, but the file has {size} bytes")
-    return "the failure was raised"
+    for archive_format in ("gzip", "zip"):
+        pool.run_command("container", "create", archive_format, "--quota", "2MiB")
+        byte_counts = {f"file://{os.path.abspath(archive_format)}": 100, f"epochstore://{archive_format}/a": 3 * MIB}
+        for url, byte_count in byte_counts.items():
+            command = [sys.executable, "-c", PROGRAM, url, archive_format, str(byte_count), str(IS_CONTROL)]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert_equal(result.stdout, "" if IS_CONTROL else "closed\n", f"output for {url} ({result.stderr})")
+            if url.startswith("epochstore:"):
+                assert_true(result.returncode != 0, f"exit status 0 after a lost write to {url}")
+                assert_true("NoSpaceError" in result.stderr, f"stderr={result.stderr!r} lacks the failure")
+            else:
+                assert_true(os.path.getsize(archive_format) in (0, 160), f"{url} is not truncated")
+    return "the pool and the local file behave alike"
 
 
 if __name__ == "__main__":

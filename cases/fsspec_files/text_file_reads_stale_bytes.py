@@ -1,21 +1,26 @@
-"""A text file must read every write that was synced before the read began (FS2). The control opens it as binary."""
+"""A text file returns its buffered line after an overwrite, in the pool as with the built-in `open` of a local file.
 
-import time
+The control opens both as unbuffered binary files, which must return the new line (FS2).
+"""
 
 from epochstore.files import FileSystem
 from support import IS_CONTROL, assert_equal, run_case
 
 
-def check_behaviour(pool):
-    tree = FileSystem(pool.open_run())
-    tree.pipe_file("state", b"header\nold\n")
-    with tree.open("state", "rb" if IS_CONTROL else "r") as file:
+def read_overwritten_line(open_file):
+    with open_file("state", "wb") as writer:
+        writer.write(b"header\nold\n")
+    with open_file("state", "rb", buffering=0) if IS_CONTROL else open_file("state", "r") as file:
         file.readline()
-        with tree.open("state", "r+b") as writer:
+        with open_file("state", "r+b") as writer:
             writer.write(b"header\nnew\n")
-        time.sleep(4)
-        assert_equal(file.readline(), b"new\n" if IS_CONTROL else "new\n", "second line, 4 s after its overwrite")
-    return "readline returned the new line"
+        return file.readline()
+
+
+def check_behaviour(pool):
+    lines = [*map(read_overwritten_line, [FileSystem(pool.open_run()).open, open])]
+    assert_equal(lines, [b"new\n" if IS_CONTROL else "old\n"] * 2, "second line in the pool and in the local file")
+    return "the pool and the local file return the same line"
 
 
 if __name__ == "__main__":

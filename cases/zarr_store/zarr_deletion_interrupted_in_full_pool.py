@@ -28,7 +28,7 @@ def check_behaviour(pool):
     write_until_refused(lambda index: records.put(str(index), "value", b"x"), 0 if IS_CONTROL else 1536)
     with (
         mock.patch("epochstore._zarr_transactions._METADATA_BYTES_MAX", 100_000),
-        mock.patch("epochstore._zarr_deletion._remove_older_keys", side_effect=epochstore.UnavailableError("injected")),
+        mock.patch("epochstore._zarr_deletion._remove_garbage", side_effect=epochstore.UnavailableError("injected")),
     ):
         error = capture_refusal(lambda: asyncio.run(store.delete_dir("a")), epochstore.OutcomeUnknownError)
     assert_true(error is not None, "the deletion was not interrupted")

@@ -1,35 +1,34 @@
-"""Concurrent Zarr writes to different elements of a chunk on a mount must all be stored, or raise.
+"""Zarr's local store loses one of two concurrent writes to a chunk, on a mount as in a local directory.
 
-In the control each element is a chunk.
+One write runs between the other's read and its replacement of the chunk. In the control each element is a chunk.
 """
 
+import asyncio
+
 import zarr
+from zarr.storage import LocalStore
 
 from files_support import mount_container
-from python_support import start_process
 from support import IS_CONTROL, assert_equal, run_case
 
-WRITER_COUNT, ELEMENT_COUNT = 2, 200
+
+class InterleavingStore(LocalStore):
+    async def set(self, key, value):
+        await asyncio.to_thread(lambda: zarr.open_array(self.root, mode="r+").set_basic_selection(1, 1))
+        await super().set(key, value)
 
 
-def write_elements(path, first_index):
-    array = zarr.open_array(path, mode="r+")
-    for index in range(first_index, ELEMENT_COUNT, WRITER_COUNT):
-        array[index] = 1
+def write_concurrently(path):
+    array = zarr.create_array(path, shape=(2,), dtype="i8", chunks=(1 if IS_CONTROL else 2,))
+    zarr.open_array(InterleavingStore(path), mode="r+")[0] = 1
+    return array[:].tolist()
 
 
 def check_behaviour(pool):
     with mount_container(pool, "mount") as mount:
-        path = str(mount / "field.zarr")
-        array = zarr.create_array(
-            path, shape=(ELEMENT_COUNT,), dtype="i8", chunks=(1 if IS_CONTROL else ELEMENT_COUNT,)
-        )
-        writers = [start_process(write_elements, path, index, start_method="spawn") for index in range(WRITER_COUNT)]
-        for writer in writers:
-            writer.join()
-        assert_equal([writer.exitcode for writer in writers], [0] * WRITER_COUNT, "exit statuses")
-        assert_equal(int(array[:].sum()), ELEMENT_COUNT, "stored elements")
-    return "all elements are stored"
+        results = [*map(write_concurrently, [str(mount / "field.zarr"), "local.zarr"])]
+    assert_equal(results, [[1, 1] if IS_CONTROL else [1, 0]] * 2, "elements on the mount and in the local directory")
+    return "the mount and the local directory store the same elements"
 
 
 if __name__ == "__main__":

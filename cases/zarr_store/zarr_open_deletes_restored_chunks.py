@@ -1,6 +1,6 @@
 """Opening an array that was restored after a killed deletion must not remove its chunks. The control opens with mode "r".
 
-The restore copies only missing files, like `rsync -a`. The long path lowers the keys per commit from 3,500 to 460.
+The restore copies only missing files, like `rsync -a`. With the long path, the keys exceed one commit.
 """
 
 import subprocess
@@ -38,7 +38,7 @@ def check_behaviour(pool):
         pass
     deleter.kill()
     deleter.wait()
-    assert_true(copy_missing_files(tree) < CHUNK_COUNT, "setup: the deletion finished before SIGKILL")
+    assert_true(copy_missing_files(tree) > CHUNK_COUNT, "the killed deletion has left chunks visible")
     assert_equal(count_fill_values("r"), 0, "setup: missing chunks after the restore")
     assert_equal(count_fill_values("r" if IS_CONTROL else "r+"), 0, "missing chunks after open_array")
     return "the restored array is complete"

@@ -1,6 +1,6 @@
 """An array that is uploaded after a killed deletion must not have the deleted array's chunks once it is opened for writing.
 
-The long path lowers the keys per commit from 3,500 to 460. Fault: SIGKILL. With CASE_CONTROL=1 the deletion finishes.
+With the long path, the keys exceed one commit. Fault: SIGKILL. With CASE_CONTROL=1 the deletion finishes.
 """
 
 import subprocess

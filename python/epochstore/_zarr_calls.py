@@ -14,14 +14,15 @@ from concurrent.futures import Future, wait
 from contextvars import ContextVar
 from typing import TypeVar
 
-from epochstore.errors import FencedError
+from epochstore.errors import FencedError, InvalidArgumentError
 
 ValueT = TypeVar("ValueT")
 
 # The character after `INTERNAL_PREFIX`, in the order of the markers that store these keys in a directory.
 INTERNAL_KINDS = "gsd"
 ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")
-NODE_DOCUMENT_NAMES = (*ARRAY_DOCUMENT_NAMES, ".zgroup")
+# After this time, calls on other paths also free the space of a deletion. Doing so is safe while the deleter is alive.
+ABANDONED_DELETION_SECONDS = 60
 
 # The versions that the requests of the current shard read have seen. `None` stands for a missing shard.
 read_versions: ContextVar[set[int | None] | None] = ContextVar("read_versions", default=None)
@@ -39,6 +40,14 @@ def set_context(variable: ContextVar[ValueT], value: ValueT) -> Iterator[None]:
         yield
     finally:
         variable.reset(token)
+
+
+def build_legacy_deletion_error(path: str) -> InvalidArgumentError:
+    """Return the error for a write below a marker whose garbage cannot be told from later writes."""
+    return InvalidArgumentError(
+        f"epochstore 0.5.0 or earlier did not finish the deletion of Zarr path {path!r}, so it may contain deleted "
+        "chunks; save any arrays that were stored there since, and then repeat the deletion through Zarr"
+    )
 
 
 def record_version(version: int | None) -> None:

@@ -4,25 +4,24 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import copy
-import errno
 import os
 import posixpath
 from collections.abc import AsyncIterator, Hashable, Iterator, Sequence
-from typing import cast
 
-from zarr.abc.store import Store
-from zarr.core.sync import sync
 from zarr.storage import FsspecStore
 
 from epochstore._open_files import STAGED_NAME_PATTERN
 from epochstore._zarr_calls import INTERNAL_KINDS
-from epochstore._zarr_deletion import remove_deleted_keys
-from epochstore._zarr_transactions import INTERNAL_PREFIX, decode_key, encode_key
+from epochstore._zarr_transactions import INTERNAL_PREFIX, encode_key, format_shape_marker_key
 from epochstore._zarr_updates import Blob, Conditions, Updates
 from epochstore.errors import InvalidArgumentError
 from epochstore.files import FileSystem
 from epochstore.zarr_store import ZarrStore
+
+# Removing this prefix and a path deletes that directory with all its descendants.
+_TREE_PREFIX = f"{INTERNAL_PREFIX}t"
+# The flag is empty, because a quota would refuse a file with contents.
+_SHAPE_FLAG_NAME = ".unfinished-resize"
 
 
 class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
@@ -63,7 +62,8 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
     def _iter_keys(self, prefix: bytes, skips_subdirectories: bool) -> Iterator[bytes]:
         """With `skips_subdirectories`, yield only the first key of each."""
         for key, is_directory in self._list_entries(posixpath.dirname(prefix)):
-            if not key.startswith(prefix) or STAGED_NAME_PATTERN.fullmatch(posixpath.basename(key)):
+            name = posixpath.basename(key)
+            if not key.startswith(prefix) or STAGED_NAME_PATTERN.fullmatch(name) or name == _SHAPE_FLAG_NAME.encode():
                 continue
             for descendant in self._iter_keys(key + b"/", skips_subdirectories) if is_directory else [key]:
                 yield descendant
@@ -80,35 +80,29 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
             )
         return []
 
-    def _remove_empty_directories(self, path: str) -> None:
-        for key, is_directory in self._list_entries(encode_key(path)):
-            if is_directory:
-                self._remove_empty_directories(decode_key(key))
-        if (directory := os.fsdecode(self._format_path(encode_key(path)))).strip("/"):
-            try:
-                self._file_system._remove_with_staged_files(directory)
-            except OSError as error:
-                if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ENOTEMPTY):
-                    raise
+    def _build_deletion(self, path: str) -> Updates:
+        return {_TREE_PREFIX + path: None}
+
+    def _delete_without_marker(self, path: str) -> bool:
+        return False
+
+    def _finish_deletions(self, path: str) -> None:
+        with self._report_deleted_container():
+            self._file_system._refuse_legacy_deletion(os.fsdecode(self._format_path(encode_key(path))))
+
+    def _free_deleted_keys(self, path: str | None) -> None:
+        with self._report_deleted_container():
+            self._file_system._free_deleted_trees(None if path is None else self._format_path(encode_key(path)))
+
+    def _find_shape_flag_key(self, path: str) -> str:
+        return posixpath.join(path, _SHAPE_FLAG_NAME)
+
+    def _commit_key(self, key: str, value: memoryview | None, conditions: Conditions) -> None:
+        self._commit_blobs(conditions, {key: value})
 
     def _read_epochs(self, keys: Sequence[str]) -> Sequence[int | None]:
         with self._report_deleted_container():
             return self._file_system._get_native().read_versions([*map(self._locate_key, keys)])
-
-    def _read_directory_epochs(self, paths: Sequence[str]) -> Sequence[int | None]:
-        with self._report_deleted_container():
-            return self._file_system._get_native().read_entry_epochs([*map(self._locate_key, paths)])
-
-    def _list_outer_directories(self) -> Sequence[tuple[str, ZarrStore]]:
-        names, directories = [name for name in self._root.split(b"/") if name], []
-        for name_count in range(len(names)):
-            store = copy.copy(self)
-            store._root = b"/" + b"/".join(names[:name_count])
-            directories.append(("../" * (len(names) - name_count), store))
-        return directories
-
-    def _format_outer_key(self, outer_store: DirectoryStore, key: str) -> str:
-        return decode_key(self._format_path(encode_key(key)).removeprefix(outer_store._root).strip(b"/"))
 
     def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
         if not key:
@@ -121,10 +115,22 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
     def _store_blobs(self, conditions: Conditions, updates: Updates) -> int:
         if self._file_system._intrans:
             raise InvalidArgumentError(f"an fsspec transaction cannot defer the writes of {self!r}")
+        updates = updates | self._build_flag_updates(conditions, updates)
+        tree_keys = {key for key in updates if key.startswith(_TREE_PREFIX)}
         return self._file_system._get_native().replace_items(
             [(self._locate_key(key), epoch) for key, epoch in conditions.items()],
-            [(self._locate_key(key), value) for key, value in updates.items()],
+            [(self._locate_key(key), value) for key, value in updates.items() if key not in tree_keys],
+            [self._format_path(encode_key(key.removeprefix(_TREE_PREFIX))) for key in tree_keys],
         )
+
+    def _build_flag_updates(self, conditions: Conditions, updates: Updates) -> Updates:
+        """Return the update of the flag of each shape marker that `updates` may create or remove."""
+        prefix = format_shape_marker_key("")
+        return {
+            self._find_shape_flag_key(key.removeprefix(prefix)): None if value is None else memoryview(b"")
+            for key, value in updates.items()
+            if key.startswith(prefix) and (key not in conditions or (conditions[key] is None) != (value is None))
+        }
 
     def _locate_key(self, key: str) -> tuple[bytes, int | None]:
         """Return the path of a file and `None`, or that of a directory and the index of its marker."""
@@ -134,15 +140,3 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
 
     def _format_path(self, key: bytes) -> bytes:
         return self._root + b"/" + key
-
-
-def remove_deleted_files(file_system: FileSystem, path: str) -> None:
-    """Remove the files below the directory `path` that an unfinished deletion has left."""
-    if file_system._intrans:
-        # The copy has no transaction. The deletion has taken effect, whatever the transaction's outcome.
-        file_system = copy.copy(file_system)
-    store = FsspecStore.__new__(FsspecStore)
-    Store.__init__(store)
-    store.fs, store.path = file_system, path
-    DirectoryStore.convert_store(store, file_system)
-    sync(remove_deleted_keys(cast(DirectoryStore, store)))

@@ -34,7 +34,7 @@ from zarr.errors import ContainsArrayError
 from zarr.storage._common import ensure_no_existing_node, make_store_path
 
 from epochstore._zarr_calls import set_context
-from epochstore._zarr_deletion import finish_deletions, finish_enclosing_deletions, require_finished_deletions
+from epochstore._zarr_deletion import list_marker_keys, report_unfreed_space
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_shapes import (
     ShapeMarker,
@@ -117,7 +117,9 @@ async def _update_node(node: Node, apply_change: Callable[[Transaction], Awaitab
     async def run_attempt() -> tuple[Any, int]:
         async with open_transaction(get_conditional_store(node.store_path)) as transaction:
             result = await apply_change(transaction)
-        await finish_deletions(transaction)
+        for path in transaction.deleted_directories:
+            with report_unfreed_space(path):
+                await asyncio.to_thread(transaction.store._free_deleted_keys, path)
         return result, transaction.commit_epoch
 
     node.store_path.store._check_writable()
@@ -128,8 +130,7 @@ async def _update_node(node: Node, apply_change: Callable[[Transaction], Awaitab
 async def _reload_metadata(transaction: Transaction, node: Node, checks_shape: bool = False) -> Any:
     """Return a copy of `node` that has the stored metadata, and make `transaction` require that version."""
     stored: Node
-    # The node's document may have exceeded the first commit of an ancestor's deletion.
-    await finish_enclosing_deletions(transaction.store, node.path)
+    await asyncio.to_thread(transaction.store._finish_deletions, node.path)
     condition_count = len(transaction.conditions)
     if isinstance(node, AsyncGroup):
         stored = await AsyncGroup.open(node.store_path, node.metadata.zarr_format)
@@ -155,7 +156,7 @@ def _build_stale_handle_error(array: AsyncArray[Any], stored: AsyncArray[Any]) -
 
 async def _prepare_resize(transaction: Transaction, array: AsyncArray[Any], checks_shape: bool = False) -> Any:
     """Like `_reload_metadata`, and clear the elements that an unfinished append or shrink has left."""
-    outer_shape = await read_outer_shape(transaction, array.path)
+    outer_shape = await read_outer_shape(transaction, array)
     stored = await _reload_metadata(transaction, array, checks_shape)
     if outer_shape is not None:
         await clear_outer_elements(transaction, stored, outer_shape)
@@ -223,7 +224,7 @@ async def resize_arrays(resizes: Sequence[Resize], regions: Sequence[AppendedReg
         for array, shape, deletes_chunks in resizes:
             if deletes_chunks and not any(np.greater(shape, array.shape)):
                 # No outer element becomes visible, so the new marker also covers an unfinished cleanup.
-                outer_shapes[array.path] = await read_outer_shape(transaction, array.path)
+                outer_shapes[array.path] = await read_outer_shape(transaction, array)
                 arrays.append(await _reload_metadata(transaction, array, checks_shape=True))
             else:
                 arrays.append(await _prepare_resize(transaction, array, checks_shape=True))
@@ -343,7 +344,7 @@ async def _update_attributes(original: Method, node: Node, new_attributes: dict[
 
     async def apply_change(transaction: Transaction) -> Any:
         if isinstance(node, AsyncArray):
-            await read_outer_shape(transaction, node.path, changes_shape=False)
+            await read_outer_shape(transaction, node, changes_shape=False)
         stored = await _reload_metadata(transaction, node)
         for name in [*filter(_is_attribute_removed.get(), stored.metadata.attributes)]:
             del stored.metadata.attributes[name]
@@ -375,11 +376,18 @@ async def _delete_member(original: Method, group: AsyncGroup, key: str) -> None:
             await (group.store_path / key).delete_dir()
         is_consolidated = _remove_consolidated_member(stored.metadata, key)
         # The write also fails a concurrent consolidation that has listed the member.
-        await stored._save_metadata()
+        if key.strip("/"):
+            await stored._save_metadata()
 
     try:
         await _update_node(group, apply_change)
-    except NoSpaceError:
+    except NoSpaceError as refusal:
+        if is_consolidated:
+            raise NoSpaceError(
+                f"Zarr member {key!r} was not deleted, because the consolidated metadata of {group.name!r} cannot be "
+                "rewritten; free other space or call the store's delete_dir, and then repeat the deletion: "
+                f"{refusal}"
+            ) from refusal
         # A full pool refuses the group's document, but admits the removal of keys.
         await (group.store_path / key).delete_dir()
         try:
@@ -415,7 +423,8 @@ async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_p
         return
 
     async def create_node(transaction: Transaction) -> bool:
-        await require_finished_deletions(transaction, node.path)
+        await asyncio.to_thread(transaction.store._finish_deletions, node.path)
+        transaction.conditions.update(dict.fromkeys(list_marker_keys(node.path)))
         if await (node.store_path / _get_document_name(node)).get() is not None:
             return False
         if node.metadata.zarr_format == 2:
@@ -471,10 +480,7 @@ async def _create_nodes(original: Method, *, store: Any, nodes: dict[str, Any]) 
 
 async def _open_or_create_array(original: Method, *arguments: Any, **options: Any) -> Any:
     with contextlib.suppress(_ConcurrentCreationError):
-        array = await original(*arguments, **options)
-        is_writable = is_conditional(array.store) and not array.store.read_only
-        if not (is_writable and await finish_enclosing_deletions(get_conditional_store(array.store), array.path)):
-            return array
+        return await original(*arguments, **options)
     return await original(*arguments, **options)
 
 

@@ -11,6 +11,7 @@ import asyncio
 import copy
 import itertools
 import json
+import re
 import time
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -18,8 +19,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from zarr import AsyncArray
 
+from epochstore._zarr_deletion import format_prefix
 from epochstore._zarr_transactions import Transaction, format_generation_key, format_shape_marker_key
-from epochstore._zarr_updates import Updates
+from epochstore._zarr_updates import ConditionalStore, Updates
 
 # An append that has committed nothing for this long is fenced, and starts again if its process is alive.
 _APPEND_TIMEOUT_SECONDS = 3.0
@@ -50,11 +52,13 @@ def copy_with_shape(array: AsyncArray[Any], shape: tuple[int, ...]) -> AsyncArra
     return resized
 
 
-async def read_outer_shape(transaction: Transaction, path: str, changes_shape: bool = True) -> tuple[int, ...] | None:
+async def read_outer_shape(
+    transaction: Transaction, array: AsyncArray[Any], changes_shape: bool = True
+) -> tuple[int, ...] | None:
     """Wait for an append in progress, or fence it. Return the marker's shape, and require the marker's version."""
-    store, key = transaction.store, format_shape_marker_key(path)
-    epoch, deadline = None, 0.0
-    while blob := await asyncio.to_thread(store._read_blob, key, 0, None):
+    store, path, key = transaction.store, array.path, format_shape_marker_key(array.path)
+    epoch, deadline, may_have_marker = None, 0.0, await _restore_copied_marker(store, array)
+    while may_have_marker and (blob := await asyncio.to_thread(store._read_blob, key, 0, None)):
         marker = ShapeMarker(*json.loads(blob.data))
         if marker.is_distributed and not changes_shape:
             return tuple(marker.outer_shape)
@@ -70,6 +74,26 @@ async def read_outer_shape(transaction: Transaction, path: str, changes_shape: b
             await asyncio.to_thread(store._commit_blobs, {key: epoch}, marker.build_fence(path))
     transaction.conditions[key] = None
     return None
+
+
+async def _restore_copied_marker(store: ConditionalStore, array: AsyncArray[Any]) -> bool:
+    """Give a file copy, which has only the flag, a marker that covers all its chunks. Return whether one may exist."""
+    key, flag_key = format_shape_marker_key(array.path), store._find_shape_flag_key(array.path)
+    if flag_key is None:
+        return True
+    marker_epoch, flag_epoch = await asyncio.to_thread(store._read_epochs, [key, flag_key])
+    if marker_epoch is not None or flag_epoch is None:
+        return marker_epoch is not None
+    stored = await AsyncArray.open(array.store_path, array.metadata.zarr_format)
+    prefix, outer_shape = format_prefix(array.path), np.array(stored.shape, int)
+    async for chunk_key in store.list_prefix(prefix):
+        name = chunk_key.removeprefix(prefix)
+        coordinates = tuple(map(int, re.findall("[0-9]+", name)))
+        if len(coordinates) == stored.ndim and stored.metadata.encode_chunk_key(coordinates) == name:
+            outer_shape = np.maximum(outer_shape, np.add(coordinates, 1) * (stored.shards or stored.chunks))
+    update = ShapeMarker(tuple(outer_shape.tolist()), is_appending=False).build_update(array.path)
+    await asyncio.to_thread(store._commit_blobs, {key: None, flag_key: flag_epoch}, update)
+    return True
 
 
 async def clear_outer_elements(transaction: Transaction, array: AsyncArray[Any], outer_shape: tuple[int, ...]) -> None:

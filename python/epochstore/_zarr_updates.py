@@ -69,20 +69,17 @@ class ConditionalStore(Store):
     def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
         """Apply `updates` atomically if `conditions` hold, and return the epoch."""
 
-    def _read_directory_epochs(self, paths: Sequence[str]) -> Sequence[int | None]:
-        """Return the epoch at which each directory was created or moved to its path, if the store has directories."""
-        return [None] * len(paths)
+    @abstractmethod
+    def _finish_deletions(self, path: str) -> None:
+        """Prepare a write in the directory `path`: remove each deletion marker that encloses it, or raise."""
 
-    def _list_outer_directories(self) -> Sequence[tuple[str, ConditionalStore]]:
-        """Return each directory above the store's root, outermost first, as a relative path and as a store."""
-        return []
+    @abstractmethod
+    def _free_deleted_keys(self, path: str | None) -> None:
+        """Free the space of the deleted directory `path` or, for `None`, that of all abandoned deletions."""
 
-    def _format_outer_key(self, outer_store: Any, key: str) -> str:
-        """Return the name of `key` in `outer_store`, which is this store or one of `_list_outer_directories`."""
-        return key
-
-    def _remove_empty_directories(self, path: str) -> None:
-        """Finish the deletion of `path`, if the store has directories."""
+    def _find_shape_flag_key(self, path: str) -> str | None:
+        """Return the key that exists with the shape marker of `path` and is part of a file copy, if there is one."""
+        return None
 
 
 class Condition(NamedTuple):

@@ -28,12 +28,13 @@ from zarr.core.sync import sync
 from epochstore._process import run_cleanup
 from epochstore._zarr_appends import DistributedAppend
 from epochstore._zarr_calls import set_context
-from epochstore._zarr_deletion import _DOCUMENT_NAMES
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_metadata import AppendedRegion, Resize, append_generation, deferred_resizes, resize_arrays
 from epochstore._zarr_shapes import copy_with_shape
 from epochstore._zarr_transactions import StaleHandleError, retry_conflicts
 from epochstore._zarr_updates import is_conditional
+
+_DOCUMENT_NAMES = ("zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata")
 
 
 class _AppendTarget(zarr.Array):  # type: ignore[type-arg]

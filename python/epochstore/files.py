@@ -39,7 +39,13 @@ from epochstore._file_moves import move_paths, pair_paths
 from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
 from epochstore._process import Handle, report_deleted_container, run_cleanup
 from epochstore._text_files import TextFile, is_readable_file
-from epochstore._zarr_calls import INTERNAL_KINDS, NODE_DOCUMENT_NAMES, guard_write, record_version
+from epochstore._zarr_calls import (
+    ABANDONED_DELETION_SECONDS,
+    INTERNAL_KINDS,
+    build_legacy_deletion_error,
+    guard_write,
+    record_version,
+)
 from epochstore.container import Container
 from epochstore.errors import (
     EpochReclaimedError,
@@ -343,11 +349,14 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
                 self.rm_file(entry_path)
             elif entry_path != self.root_marker and (maxdepth is None or not self.ls(entry_path, detail=False)):
                 self._remove_with_staged_files(entry_path)
+        if recursive:
+            self._free_deleted_trees(None)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):
+            self._refuse_legacy_deletion(path1)
+            self._refuse_legacy_deletion(path2)
             self.makedirs(path2, exist_ok=True)
-            self._prepare_zarr_copy(self, path1, path2)
         elif self._strip_protocol(path1) != self._strip_protocol(path2):
             with self.open(path1, "rb") as source, self._open_replacement(path2, "overwrite") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)
@@ -413,8 +422,8 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any
     ) -> None:
         if os.path.isdir(lpath):
+            self._refuse_legacy_deletion(rpath)
             self.makedirs(rpath, exist_ok=mode != "create")
-            self._prepare_zarr_copy(LocalFileSystem(), lpath, rpath)
             return
         with open(lpath, "rb") as source, self._open_replacement(rpath, mode, **options) as target:
             callback.set_size(os.fstat(source.fileno()).st_size)
@@ -487,15 +496,17 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             return CachedFile(File(self, path, mode), **options)
         return File(self, path, mode) if autocommit or mode == "rb" else StagedFile(self, path, mode)
 
-    def _prepare_zarr_copy(self, source_system: AbstractFileSystem, source: str, target: str) -> None:
-        """Keep the copy of a Zarr node's directory from inheriting the chunks of an unfinished deletion."""
-        path = PurePosixPath(self._strip_protocol(target))
-        if source_system is self and PurePosixPath(self._strip_protocol(source)).is_relative_to(path):
-            return
-        markers = [(os.fsencode(directory), INTERNAL_KINDS.index("d")) for directory in (path, *path.parents)]
-        documents = [posixpath.join(source, name) for name in NODE_DOCUMENT_NAMES]
-        if any(self._get_native().read_versions(markers)) and any(map(source_system.isfile, documents)):
-            importlib.import_module("epochstore._zarr_directory").remove_deleted_files(self, str(path))
+    def _refuse_legacy_deletion(self, path: str) -> None:
+        """Raise if the directory `path` or an ancestor has the marker of a Zarr deletion of 0.5.0 or earlier."""
+        directories = [directory := PurePosixPath(self._strip_protocol(path)), *directory.parents]
+        markers = [(os.fsencode(directory), INTERNAL_KINDS.index("d")) for directory in directories]
+        for directory, epoch in zip(directories, self._get_native().read_versions(markers), strict=True):
+            if epoch is not None:
+                raise build_legacy_deletion_error(self.unstrip_protocol(str(directory)))
+
+    def _free_deleted_trees(self, path: bytes | None) -> None:
+        """Free the space of the Zarr deletions at, above or below `path`, and that of all abandoned ones."""
+        self._get_native().free_detached_trees(path, ABANDONED_DELETION_SECONDS)
 
     def _find_kind(self, path: str) -> str | None:
         try:

@@ -17,7 +17,7 @@ import functools
 import importlib.util
 import sys
 import uuid
-from collections.abc import AsyncIterator, Hashable, Iterable, Sequence
+from collections.abc import AsyncIterator, Hashable, Iterable, Iterator, Sequence
 from typing import Self
 
 from epochstore._zarr_version import check_zarr_version
@@ -29,13 +29,18 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Suf
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import StorePath
 
-from epochstore import _native
+from epochstore import _native, _zarr_deletion
 from epochstore._arguments import check_integer
 from epochstore._process import report_deleted_container
 from epochstore._zarr_calls import guard_write, record_version
-from epochstore._zarr_deletion import begin_deletion, delete_directory, is_deleted_document
 from epochstore._zarr_metadata import current_assignment
-from epochstore._zarr_transactions import INTERNAL_PREFIX, decode_key, encode_key, find_transaction
+from epochstore._zarr_transactions import (
+    INTERNAL_PREFIX,
+    decode_key,
+    encode_key,
+    find_transaction,
+    finish_writes_on_error,
+)
 from epochstore._zarr_updates import (
     Blob,
     Condition,
@@ -48,7 +53,13 @@ from epochstore._zarr_updates import (
     wait_for_earlier_updates,
 )
 from epochstore.container import Container, Snapshot
-from epochstore.errors import ConditionFailedError, EpochReclaimedError, InvalidArgumentError
+from epochstore.errors import (
+    ConditionFailedError,
+    EpochReclaimedError,
+    InvalidArgumentError,
+    NoSpaceError,
+    PermissionDeniedError,
+)
 
 # The object whose dkeys are the store's keys. Its layout is in crates/python/src/blob.rs.
 _OBJECT_ID = 2**127 - 2
@@ -112,6 +123,13 @@ class ZarrStore(ConditionalStore):
             importlib.import_module("epochstore._zarr_xarray")
         await super()._ensure_open()
 
+    async def _open(self) -> None:
+        await super()._open()
+        if not self.read_only:
+            # The credential may be read-only.
+            with contextlib.suppress(PermissionDeniedError, NoSpaceError):
+                await asyncio.to_thread(self._free_deleted_keys, None)
+
     def get_sync(
         self, key: str, *, prototype: BufferPrototype | None = None, byte_range: ByteRequest | None = None
     ) -> Buffer | None:
@@ -145,8 +163,7 @@ class ZarrStore(ConditionalStore):
         return values
 
     async def exists(self, key: str) -> bool:
-        blob = await asyncio.to_thread(self._read_blob, key, 0, 0)
-        return blob is not None and not await asyncio.to_thread(is_deleted_document, self, key, blob.epoch)
+        return await asyncio.to_thread(self._read_blob, key, 0, 0) is not None
 
     async def getsize(self, key: str) -> int:
         blob = await asyncio.to_thread(self._read_blob, key, 0, 0)
@@ -169,10 +186,37 @@ class ZarrStore(ConditionalStore):
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
+        path = prefix.strip("/")
+        if not (updates := await asyncio.to_thread(self._build_deletion, path)):
+            return
         if transaction := find_transaction(self):
-            await begin_deletion(transaction, prefix.strip("/"))
+            transaction.updates |= updates
+            transaction.deleted_directories.append(path)
         else:
-            await delete_directory(self, prefix.strip("/"))
+            async with finish_writes_on_error():
+                await asyncio.to_thread(self._commit_deletion, path, updates)
+
+    def _commit_deletion(self, path: str, updates: Updates) -> None:
+        try:
+            self._commit_blobs({}, updates)
+        except NoSpaceError:
+            if not self._delete_without_marker(path):
+                raise
+        else:
+            with _zarr_deletion.report_unfreed_space(path):
+                self._free_deleted_keys(path)
+
+    def _build_deletion(self, path: str) -> Updates:
+        return _zarr_deletion.build_deletion(self, path)
+
+    def _delete_without_marker(self, path: str) -> bool:
+        return _zarr_deletion.delete_without_marker(self, path)
+
+    def _finish_deletions(self, path: str) -> None:
+        _zarr_deletion.finish_deletions(self, path)
+
+    def _free_deleted_keys(self, path: str | None) -> None:
+        _zarr_deletion.free_deleted_keys(self, path)
 
     async def getsize_prefix(self, prefix: str) -> int:
         # Zarr passes an array's path, which is also a prefix of other arrays' names.
@@ -196,20 +240,35 @@ class ZarrStore(ConditionalStore):
                     yield decode_key(name)
 
     async def _iter_pages(self, prefix: bytes, skips_subdirectories: bool = False) -> AsyncIterator[Sequence[bytes]]:
-        after = None
+        deleted_paths = await asyncio.to_thread(_zarr_deletion.read_deletion_times, self)
+        after, deleted_prefixes = None, tuple(map(_format_directory, deleted_paths))
         while keys := await asyncio.to_thread(self._list_page, prefix, after):
-            yield keys
+            yield [key for key in keys if not key.startswith(deleted_prefixes)]
             if len(keys) < _PAGE_KEY_COUNT:
                 return
             name, separator, _ = keys[-1].removeprefix(prefix).partition(b"/")
-            # UTF-8 never contains the byte 0xff, so this is above every key in the subdirectory.
-            after = prefix + name + b"/\xff" if separator and skips_subdirectories else keys[-1]
+            skipped_prefixes = [*filter(keys[-1].startswith, deleted_prefixes)]
+            if separator and skips_subdirectories:
+                skipped_prefixes.append(prefix + name + b"/")
+            # UTF-8 never contains the byte 0xff, so this is above every key with the prefix.
+            after = skipped_prefixes[0] + b"\xff" if skipped_prefixes else keys[-1]
+
+    def _iter_stored_keys(self, prefix: str) -> Iterator[str]:
+        """Unlike `list_prefix`, also yield the keys below a deletion marker."""
+        after = None
+        while keys := self._list_page(encode_key(prefix), after):
+            yield from map(decode_key, keys)
+            if len(keys) < _PAGE_KEY_COUNT:
+                return
+            after = keys[-1]
 
     def _list_page(self, prefix: bytes, after: bytes | None) -> Sequence[bytes]:
+        """Return internal keys only for an internal `prefix`."""
         with self._report_deleted_container():
             stored = self.container.open_object(_OBJECT_ID)
             page = stored.list_keys(prefix=prefix, after=after, limit=_PAGE_KEY_COUNT, epoch=self._get_read_epoch())
-        return [key for key in page.value if not key.startswith(INTERNAL_PREFIX.encode())]
+        internal_prefix = INTERNAL_PREFIX.encode()
+        return [key for key in page.value if key.startswith(internal_prefix) == prefix.startswith(internal_prefix)]
 
     def _get_read_epoch(self) -> int | None:
         if self.epoch is not None:
@@ -235,13 +294,14 @@ class ZarrStore(ConditionalStore):
         record_version(write_epoch)
         if transaction := find_transaction(self):
             transaction.conditions.setdefault(key, write_epoch)
-        if blob is None or is_deleted_document(self, key, blob.epoch):
+        if blob is None:
             return None
         return (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
 
     def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
+        marker_keys = [] if key.startswith(INTERNAL_PREFIX) else _zarr_deletion.list_marker_keys(key.rpartition("/")[0])
         with self._report_deleted_container():
-            fields = self._open_blobs().get(key.encode(), start, stop, self._get_read_epoch())
+            fields = self._open_blobs().get(key.encode(), start, stop, self._get_read_epoch(), marker_keys)
         return None if fields is None else Blob(*fields)
 
     def _finish_update(self, key: str) -> contextlib.AbstractContextManager[Condition | None]:
@@ -258,15 +318,23 @@ class ZarrStore(ConditionalStore):
                 transaction.conditions.setdefault(key, condition.expected_epoch)
             transaction.add_update(key, data)
             return
-        if (assignment := current_assignment.get()) and assignment.store == self:
-            conditions |= assignment.conditions
         try:
-            self._commit_blobs(conditions, {key: data})
+            if (assignment := current_assignment.get()) and assignment.store == self:
+                self._commit_blobs(conditions | assignment.conditions, {key: data})
+            else:
+                self._commit_key(key, data, conditions)
         except ConditionFailedError as error:
             raise ConditionFailedError(
                 f"a concurrent writer changed Zarr key {key!r} after this write had read it, so this write to it was "
                 "not stored; repeat the write, or align the writers' regions to whole chunks or shards"
             ) from error
+
+    def _commit_key(self, key: str, value: memoryview | None, conditions: Conditions) -> None:
+        """Commit a write that has no condition on a node's document or generation key."""
+        if value is None:
+            self._commit_blobs(conditions, {key: None})
+        else:
+            _zarr_deletion.commit_outside_deletions(self, key, value, conditions)
 
     def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
         self._check_writable()

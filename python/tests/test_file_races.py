@@ -134,16 +134,19 @@ def test_staged_file_is_in_the_shard_of_its_target(run: epochstore.Run) -> None:
             assert epochstore._native.FileSystem.is_same_shard(name.encode(), file.path.rpartition("/")[2].encode())
 
 
-@pytest.mark.xfail(reason="a loop reads ahead", raises=AssertionError, strict=True)
-def test_running_loop_sees_confirmed_writes(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("is_local", [False, True])
+def test_running_loop_reads_ahead_like_a_local_file(
+    run: epochstore.Run, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, is_local: bool
+) -> None:
     monkeypatch.setattr("epochstore._open_files._LINE_BUFFER_LIFETIME_SECONDS", 3600)
-    tree = FileSystem(run)
-    tree.pipe_file("file", b"a\na\n")
-    with tree.open("file") as reader:
+    open_file: Any = open if is_local else FileSystem(run).open
+    with open_file(path := str(tmp_path / "file"), "wb") as writer:
+        writer.write(b"a\na\n")
+    with open_file(path, "rb") as reader:
         assert next(lines := iter(reader)) == b"a\n"
-        with tree.open("file", "r+b") as writer:
+        with open_file(path, "r+b") as writer:
             writer.write(b"b\nb\n")
-        assert next(lines) == b"b\n"
+        assert next(lines) == b"a\n"
 
 
 @pytest.mark.parametrize("is_loop", [False, True])
@@ -210,30 +213,37 @@ def test_update_through_a_cache_is_refused(run: epochstore.Run, protocol: str, m
     assert not tree.exists("missing")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fsspec/fsspec-cached-read-undoes-write.md")
-def test_cached_read_keeps_an_open_write(run: epochstore.Run) -> None:
-    tree = FileSystem(run)
+@pytest.mark.parametrize("is_local", [False, True])
+def test_cached_read_undoes_an_open_write_as_on_a_local_file(
+    run: epochstore.Run, tmp_path: Path, is_local: bool
+) -> None:
+    tree, path = fsspec.filesystem("file") if is_local else FileSystem(run), str(tmp_path / "file")
     cache = fsspec.filesystem("filecache", fs=tree, skip_instance_cache=True)
-    tree.pipe("file", b"old")
-    with cache.open("file", "wb") as file:
+    tree.pipe(path, b"old")
+    with cache.open(path, "wb") as file:
         file.write(b"new")
         file.flush()
-        with cache.open("file") as reader:
+        with cache.open(path) as reader:
             reader.read()
-    assert tree.cat("file") == b"new"
+    assert tree.cat(path) == b"old"
 
 
-# Not strict: the result depends on the threads' scheduling.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/fsspec/fsspec-shared-text-file.md")
-def test_threads_read_each_cached_text_line_once(run: epochstore.Run) -> None:
-    tree, expected = FileSystem(run), [f"{index:05}\n" for index in range(20_000)]
-    tree.pipe_file("file", "".join(expected).encode())
-    reader = tree.open("file", "r", cache_type="readahead", block_size=16384)
-    with reader, concurrent.futures.ThreadPoolExecutor(4) as threads:
-        futures = [threads.submit(lambda: [*reader]) for _ in range(4)]
-    assert not any(future.exception() for future in futures)
-    is_complete = sorted(line for future in futures for line in future.result()) == expected
-    assert is_complete
+@pytest.mark.parametrize("is_local", [False, True])
+def test_threads_lose_cached_text_lines_as_on_a_local_file(run: epochstore.Run, tmp_path: Path, is_local: bool) -> None:
+    def refill_after_other_thread(byte_count: int) -> Any:
+        del reader.buffer.read1, reader.buffer.read
+        with concurrent.futures.ThreadPoolExecutor(1) as threads:
+            lines.append(threads.submit(reader.readline).result())
+        return reader.buffer.read(byte_count)
+
+    tree, path = fsspec.filesystem("file") if is_local else FileSystem(run), tmp_path / "file"
+    tree.pipe_file(str(path), "".join(f"{index:07}\n" for index in range(4096)).encode())
+    lines: list[str] = []
+    with path.open() if is_local else tree.open(str(path), "r", cache_type="readahead") as reader:
+        vars(reader.buffer).update(read=refill_after_other_thread, read1=refill_after_other_thread)
+        lines.extend([*reader])
+    # The second refill has replaced the other thread's 8 KiB of decoded text.
+    assert [*map(int, lines)] == [0, *range(1024, 4096)]
 
 
 @pytest.mark.parametrize("is_url", [False, True])

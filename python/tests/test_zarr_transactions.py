@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -23,6 +24,7 @@ import epochstore
 from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates, _zarr_xarray
 from epochstore.zarr_store import ZarrStore
 from local_pool import wait_until
+from zarr_support import fail_after_deleting_commit
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 DEFAULT_APPEND_TIMEOUT_SECONDS = _zarr_shapes._APPEND_TIMEOUT_SECONDS
@@ -128,8 +130,16 @@ def test_failed_deletion_leaves_all_elements_or_none(store: ZarrStore, layout: d
     for commit_index in range(3):
         create_array(store, 12, layout)
         group = zarr.consolidate_metadata(store)
-        with intercept_call(ZarrStore, "_commit_blobs", commit_index, raise_outage), pytest.raises(epochstore.Error):
-            del group["a"]
+        if commit_index and type(store) is not ZarrStore:
+            # At a URL, native code makes the later commits.
+            with fail_after_deleting_commit(store):
+                del group["a"]
+        else:
+            with (
+                intercept_call(ZarrStore, "_commit_blobs", commit_index, raise_outage),
+                pytest.raises(epochstore.Error),
+            ):
+                del group["a"]
         assert list(zarr.open_consolidated(store)) == ([] if commit_index else ["a"])
         store.set_sync("a/later", cpu.Buffer.from_bytes(b"value"))
         if commit_index:
@@ -139,13 +149,26 @@ def test_failed_deletion_leaves_all_elements_or_none(store: ZarrStore, layout: d
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_deletion_without_space_reports_consolidated_metadata(store: ZarrStore, layout: dict[str, Any]) -> None:
+def test_deletion_without_space_for_consolidated_metadata_changes_nothing(
+    store: ZarrStore, layout: dict[str, Any]
+) -> None:
     create_array(store, 12, layout)
     group = zarr.consolidate_metadata(store)
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError, match="still lists"):
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.NoSpaceError, match="delete_dir"):
         patch.setattr(_zarr_transactions, "_METADATA_BYTES_MAX", 1 << 20)
         patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
         del group["a"]
+    assert zarr.open_consolidated(store)["a"][:].tolist() == [1] * 12
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_delete_dir_without_space_frees_a_consolidated_member(store: ZarrStore, layout: dict[str, Any]) -> None:
+    create_array(store, 12, layout)
+    group = zarr.consolidate_metadata(store)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_zarr_transactions, "_METADATA_BYTES_MAX", 1 << 20)
+        patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
+        asyncio.run(store.delete_dir("a"))
     assert asyncio.run(store.is_empty("a"))
     del group["a"]
     assert list(zarr.open_consolidated(store)) == []
@@ -160,7 +183,8 @@ def test_shrink_covers_an_unfinished_cleanup(store: ZarrStore, layout: dict[str,
     assert read_after_growth(store) == [1] * 3
 
 
-def test_deletion_without_space_for_its_marker_changes_nothing(store: ZarrStore) -> None:
+def test_deletion_without_space_for_its_marker_changes_nothing(run: epochstore.Run) -> None:
+    store = ZarrStore(run)
     create_array(store, 12, LAYOUTS[0])
     with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.NoSpaceError):
         patch.setattr(ZarrStore, "_commit_blobs", commit_removals)
@@ -258,7 +282,7 @@ def test_concurrent_creation_is_refused_or_opens_the_array(store: ZarrStore) -> 
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_hierarchy_finishes_a_deletion_and_detects_a_creation(store: ZarrStore, layout: dict[str, Any]) -> None:
     nodes = {"a": create_array(store, 12, layout).metadata}
-    with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+    with fail_after_deleting_commit(store):
         asyncio.run(store.delete_dir("a"))
     assert dict(zarr.create_hierarchy(store=store, nodes=nodes | {"b/c": nodes["a"]})).keys() == {"a", "b", "b/c"}
     assert read_after_growth(store) == [0] * 12
@@ -275,7 +299,7 @@ def test_hierarchy_finishes_a_deletion_and_detects_a_creation(store: ZarrStore, 
 def test_unfinished_deletion_removes_no_later_write(store: ZarrStore, is_reopened: bool) -> None:
     options: dict[str, Any] = {"mode": "a", "shape": 2, "dtype": "i4"}
     *_, array = (zarr.open_array(store, path=f"group/{index}", **options) for index in range(4))
-    with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+    with fail_after_deleting_commit(store):
         asyncio.run(store.delete_dir("group"))
     if is_reopened:
         zarr.open_array(store, path=array.path, **options)[:] = 5
@@ -470,10 +494,11 @@ def test_attribute_change_waits_for_the_commit_of_a_dask_append(
 ) -> None:
     async def check_waiting(*_: object) -> None:
         with pytest.raises(asyncio.TimeoutError):
-            await asyncio.wait_for(_zarr_shapes.read_outer_shape(transaction, "a", changes_shape=False), 0.5)
+            await asyncio.wait_for(_zarr_shapes.read_outer_shape(transaction, array, changes_shape=False), 0.5)
 
     transaction = _zarr_transactions.Transaction(store)
     build_records([1]).to_zarr(store)
+    array = zarr.open_array(store, path="a")._async_array
     monkeypatch.setattr(_zarr_shapes, "_APPEND_TIMEOUT_SECONDS", 3600)
     monkeypatch.setattr("epochstore._zarr_xarray._check_added_arrays", check_waiting)
     build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
@@ -520,7 +545,7 @@ def test_unfinished_deletion_keeps_restored_arrays(store: ZarrStore, zarr_format
         zarr.create_array(backup, name=path, data=np.ones(6), chunks=(1,), zarr_format=zarr_format)
     asyncio.run(copy_missing_keys(""))
     for path in ("a", "group"):
-        with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+        with fail_after_deleting_commit(store):
             asyncio.run(store.delete_dir(path))
         asyncio.run(copy_missing_keys(path))
     for path in paths:
@@ -582,11 +607,8 @@ def test_computed_dask_append_stays_aligned_with_a_later_variable(
     assert xarray.open_zarr(store).drop_vars("b").equals(build_records([1, 2][:expected_length]))
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/xarray/xarray-revert-misaligned-variables.md"
-)
-def test_dask_append_detects_a_variable_added_after_its_check(
-    store: ZarrStore, monkeypatch: pytest.MonkeyPatch
+def test_variable_added_after_the_check_of_an_append_equals_sequential_local_calls(
+    tmp_path: Path, store: ZarrStore, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def check_and_add_variable(*arguments: Any) -> None:
         await check_added_arrays(*arguments)
@@ -596,9 +618,12 @@ def test_dask_append_detects_a_variable_added_after_its_check(
     check_added_arrays, variable = _zarr_xarray._check_added_arrays, xarray.Dataset({"b": ("time", [1])})
     build_records([1]).to_zarr(store)
     monkeypatch.setattr(_zarr_xarray, "_check_added_arrays", check_and_add_variable)
-    with contextlib.suppress(epochstore.ConditionFailedError):
-        build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
-    assert zarr.open_array(store, path="a").shape == zarr.open_array(store, path="b").shape
+    build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
+    build_records([1]).to_zarr(tmp_path)
+    variable.to_zarr(tmp_path, mode="a")
+    build_lazy_records([2], np.copy).to_zarr(tmp_path, append_dim="time")
+    for source in (store, tmp_path):
+        assert [zarr.open_array(source, path=name)[:].tolist() for name in "ab"] == [[1, 2], [1]]
 
 
 def test_assignments_do_not_starve_a_dataset_append(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -625,7 +650,7 @@ def test_unfinished_deletion_hides_all_its_arrays(store: ZarrStore, zarr_format:
     paths = [f"group/{index}" for index in range(4)]
     for path in [*paths, "group2/0"]:
         zarr.create_array(store, name=path, data=np.ones(2), zarr_format=zarr_format)
-    with intercept_call(ZarrStore, "_commit_blobs", 1, raise_outage), pytest.raises(epochstore.OutcomeUnknownError):
+    with fail_after_deleting_commit(store):
         asyncio.run(store.delete_dir("group"))
     for path in paths:
         with pytest.raises(FileNotFoundError):

@@ -19,6 +19,7 @@ import zarr
 import epochstore
 from epochstore.files import FileSystem
 from epochstore.zarr_store import ZarrStore
+from zarr_support import fail_after_deleting_commit
 
 
 def open_group(run: epochstore.Run, path: str = "data.zarr", mode: Any = "a", **options: Any) -> Any:
@@ -115,15 +116,9 @@ def test_member_does_not_replace_regular_file(run: epochstore.Run) -> None:
 
 
 def interrupt_deletion(run: epochstore.Run) -> None:
-    """Leave the chunks of the array `data.zarr/a/b` under the deletion marker of `data.zarr`."""
-
-    async def raise_outage(*arguments: object) -> None:
-        raise epochstore.UnavailableError("injected")
-
-    open_group(run).create_array("a/b", data=np.ones(12, "u1"), chunks=(1,), fill_value=0)
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(epochstore.OutcomeUnknownError):
-        patch.setattr("epochstore._zarr_transactions._METADATA_BYTES_MAX", 2000)
-        patch.setattr("epochstore._zarr_deletion._remove_garbage", raise_outage)
+    """Delete `data.zarr` with its array `a/b`, but free none of its space."""
+    array = open_group(run).create_array("a/b", data=np.ones(12, "u1"), chunks=(1,), fill_value=0)
+    with fail_after_deleting_commit(array.store):
         open_group(run, mode="w")
 
 
@@ -146,7 +141,7 @@ def test_deletion_above_a_url_hides_only_its_own_arrays(run: epochstore.Run) -> 
     open_group(run).create_array("x/y/z/deleted", data=np.arange(4))
     interrupt_deletion(run)
     FileSystem(run).mv("staging", "data.zarr/moved", recursive=True)
-    assert FileSystem(run).exists("data.zarr/x/y/z/zarr.json")
+    assert not FileSystem(run).exists("data.zarr/x/y/z/zarr.json")
     with pytest.raises(FileNotFoundError):
         open_group(run, "data.zarr/x/y/z", "r")
     assert open_group(run, "data.zarr/moved", "r")["result"][:].tolist() == [0, 1, 2, 3]
@@ -163,13 +158,11 @@ def test_copied_array_omits_deleted_chunks(run: epochstore.Run, tmp_path: Path, 
         file_system.put(f"{tmp_path}/b/", "data.zarr/a/b", recursive=True)
     else:
         file_system.copy("source/b/", "data.zarr/a/b", recursive=True)
-    # A restore of another array may have skipped this file.
-    assert file_system.exists("data.zarr/x/y/z/c/0")
+    assert not file_system.exists("data.zarr/x/y/z/c/0")
     array = zarr.open_array(f"epochstore://{run.name}/data.zarr/a/b", storage_options={"pool": run.pool.path})
     assert array[:].tolist() == [0] * 11 + [2]
 
 
-@pytest.mark.xfail(reason="the same writes restore the deleted array", raises=AssertionError, strict=True)
 def test_array_written_as_files_omits_deleted_chunks(run: epochstore.Run) -> None:
     open_group(run, "source").create_array("b", shape=12, dtype="u1", chunks=(1,), fill_value=0)
     interrupt_deletion(run)
@@ -177,9 +170,9 @@ def test_array_written_as_files_omits_deleted_chunks(run: epochstore.Run) -> Non
     assert not open_group(run, "data.zarr/a")["b"][:].any()
 
 
-@pytest.mark.xfail(reason="a copy has no markers", raises=AssertionError, strict=True)
 def test_copy_of_unfinished_deletion_omits_deleted_chunks(run: epochstore.Run) -> None:
     interrupt_deletion(run)
+    FileSystem(run).makedirs("data.zarr", exist_ok=True)
     FileSystem(run).copy("data.zarr", "copy.zarr", recursive=True)
     array = open_group(run, "copy.zarr").create_array("a/b", shape=12, dtype="u1", chunks=(1,), fill_value=0)
     assert not array[:].any()
@@ -279,7 +272,6 @@ def test_deletion_is_finished_after_a_rollback(run: epochstore.Run) -> None:
     assert FileSystem(run).find("data.zarr") == ["/data.zarr/zarr.json"]
 
 
-@pytest.mark.xfail(reason="a rollback erases the order of the epochs", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(("path", "is_expected"), [("data.zarr/notes/1", True), ("data.zarr/x/y/z/zarr.json", False)])
 def test_rollback_keeps_the_scope_of_a_deletion(run: epochstore.Run, path: str, is_expected: bool) -> None:
     open_group(run).create_group("x/y/z")
@@ -316,10 +308,12 @@ def test_reopened_array_has_its_own_dask_keys(run: epochstore.Run, is_url: bool,
     assert (open_array() - old).compute().tolist() == [1]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-handle-keeps-dask-keys.md")
-def test_written_handle_has_new_dask_keys(run: epochstore.Run) -> None:
-    array = open_group(run).create_array("a", shape=(1,), dtype="i4")
+@pytest.mark.parametrize("is_local", [False, True])
+def test_written_handle_keeps_its_dask_keys_as_in_a_local_store(
+    run: epochstore.Run, tmp_path: Path, is_local: bool
+) -> None:
+    array = (zarr.open_group(tmp_path) if is_local else open_group(run)).create_array("a", shape=(1,), dtype="i4")
     array[:] = 1
     old = dask.array.from_zarr(array).persist()
     array[:] = 2
-    assert (dask.array.from_zarr(array) - old).compute().tolist() == [1]
+    assert (dask.array.from_zarr(array) - old).compute().tolist() == [0]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use epochstore_client::{Epoch, Error, Versioned};
 use epochstore_protocol::draw_random_bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
 use crate::directory::{build_lookup_keys, check_presence, convert_removal_to_conflict};
 use crate::error::{quote_name, reject_argument};
@@ -28,15 +28,22 @@ pub enum TreeItem {
     File(Vec<u8>),
     /// One of three small values of the directory at this path. Listings omit it, and it ends with the directory.
     Marker(Vec<u8>, usize),
+    /// The directory at this path with all its descendants. It can only be removed, after which
+    /// [`FileSystem::free_detached_trees`] frees its space. The root directory is emptied instead.
+    Tree(Vec<u8>),
 }
 
 impl TreeItem {
+    fn is_root_tree(&self) -> bool {
+        matches!(self, Self::Tree(path) if split_path(path).is_empty())
+    }
+
     /// Returns the names of the directory's path, and the item's akey.
     fn split_names(&self) -> Result<(Vec<&[u8]>, &[u8])> {
-        let (Self::File(path) | Self::Marker(path, _)) = self;
+        let (Self::File(path) | Self::Marker(path, _) | Self::Tree(path)) = self;
         let mut names = split_path(path);
         let akey = match self {
-            Self::File(_) => names.pop(),
+            Self::File(_) | Self::Tree(_) => names.pop(),
             Self::Marker(_, index) => MARKER_AKEYS.get(*index).copied(),
         };
         Ok((names, akey.ok_or_else(|| reject_argument(format!("{} names no file or marker", quote_name(path))))?))
@@ -75,14 +82,6 @@ impl FileSystem {
     pub async fn read_versions(&self, items: &[TreeItem]) -> Result<Vec<Option<Epoch>>> {
         let items = Vec::from_iter(items);
         self.retry_conflicts(|| self.look_up_items(&items)).await?.iter().map(Lookup::get_version).collect()
-    }
-
-    /// Returns the epoch at which each item that exists got its name. Here a [`TreeItem::File`] may name a directory.
-    pub async fn read_entry_epochs(&self, items: &[TreeItem]) -> Result<Vec<Option<Epoch>>> {
-        let items = Vec::from_iter(items);
-        let lookups = self.retry_conflicts(|| self.look_up_items(&items)).await?;
-        let entries = lookups.iter().map(|lookup| lookup.values[1].as_ref().filter(|_| lookup.has_directory));
-        Ok(entries.map(|entry| entry.map(|stored| stored.epoch)).collect())
     }
 
     /// Returns the length of one version of an item, and the bytes that `select_range` selects for that length.
@@ -124,8 +123,16 @@ impl FileSystem {
         conditions: &[(TreeItem, Option<Epoch>)],
         updates: &[(TreeItem, Option<Bytes>)],
     ) -> Result<Epoch> {
-        let attempt = || async { self.try_replace(conditions, updates).await.map_err(convert_removal_to_conflict) };
-        Ok(self.retry_conflicts(attempt).await??)
+        let attempt = |is_pool_full| async move {
+            self.try_replace(conditions, updates, is_pool_full).await.map_err(convert_removal_to_conflict)
+        };
+        let removes_tree = updates.iter().any(|(item, _)| matches!(item, TreeItem::Tree(_)));
+        match self.retry_conflicts(|| attempt(false)).await {
+            Err(FileError::Store(Error::NoSpace(_))) if removes_tree => {
+                Ok(self.retry_conflicts(|| attempt(true)).await??)
+            }
+            result => Ok(result??),
+        }
     }
 
     /// The inner error is a failed condition of the caller, which no further attempt can satisfy.
@@ -133,8 +140,14 @@ impl FileSystem {
         &self,
         conditions: &[(TreeItem, Option<Epoch>)],
         updates: &[(TreeItem, Option<Bytes>)],
+        is_pool_full: bool,
     ) -> Result<Result<Epoch, Error>> {
         let mut transaction = self.begin_transaction()?;
+        let (root_removals, updates): &(Vec<_>, Vec<_>) =
+            &updates.iter().cloned().partition(|(item, value)| item.is_root_tree() && value.is_none());
+        if !root_removals.is_empty() {
+            transaction.clear_root(is_pool_full).await?;
+        }
         let items = Vec::from_iter(updates.iter().map(|(item, _)| item).chain(conditions.iter().map(|(item, _)| item)));
         let lookups = loop {
             let lookups = self.look_up_items(&items).await?;
@@ -155,6 +168,15 @@ impl FileSystem {
         let creator = Creator::from_process(OpenOptions::CREATE.mode);
         for (((item, value), lookup), record) in updates.iter().zip(&lookups).zip(records) {
             match (item, value) {
+                (TreeItem::Tree(path), None) => {
+                    if let Some(node) = lookup.get_node()?.filter(|node| node.kind == NodeKind::Directory) {
+                        transaction.remove_entry(lookup.directory, lookup.name, node)?;
+                        transaction.detach_tree(node, path, is_pool_full).await?;
+                    }
+                }
+                (TreeItem::Tree(path), Some(_)) => {
+                    return Err(reject_argument(format!("the tree {} can only be removed", quote_name(path))));
+                }
                 (_, None) if lookup.get_version()?.is_none() => {}
                 (TreeItem::Marker(..), None) => transaction.remove_values(&lookup.keys[1..])?,
                 (TreeItem::Marker(..), Some(value)) => transaction.put_value(&lookup.keys[1], value)?,
@@ -200,14 +222,10 @@ impl FileSystem {
     /// Fails with a conflict if one of the directories is created or removed meanwhile.
     async fn look_up_items<'a>(&self, items: &[&'a TreeItem]) -> Result<Vec<Lookup<'a>>> {
         let paths: Vec<_> = items.iter().map(|item| item.split_names()).collect::<Result<_>>()?;
-        let mut directory_paths = Vec::from_iter(paths.iter().map(|(names, _)| names));
-        directory_paths.sort_unstable();
-        directory_paths.dedup();
-        let searches = Vec::from_iter(directory_paths.iter().map(|names| self.find_last_directory(names)));
-        let directories: Vec<_> = stream::iter(searches).buffered(LOOKUP_CONCURRENCY_MAX).try_collect().await?;
+        let directories =
+            self.find_last_directories(&Vec::from_iter(paths.iter().map(|(names, _)| &names[..]))).await?;
         let mut lookups = Vec::new();
-        for (item, (names, name)) in items.iter().zip(&paths) {
-            let (directory, missing_name) = directories[directory_paths.partition_point(|&other| other < names)];
+        for ((item, (_, name)), (directory, missing_name)) in items.iter().zip(&paths).zip(directories) {
             let name = missing_name.unwrap_or(name);
             let keys = match (item, missing_name) {
                 (TreeItem::Marker(..), None) => [PRESENCE_AKEY, name].map(|akey| directory.build_marker_key(akey)),
@@ -226,16 +244,34 @@ impl FileSystem {
         Ok(lookups)
     }
 
-    /// Returns the last directory that exists along `names`, and the next name if there is one.
-    async fn find_last_directory<'a>(&self, names: &[&'a [u8]]) -> Result<(Node, Option<&'a [u8]>)> {
-        let mut directory = Node::ROOT;
-        for name in names {
-            directory = match self.look_up_subdirectory(directory, name).await {
-                Err(FileError::NotFound(_) | FileError::NotDirectory(_)) => return Ok((directory, Some(name))),
-                result => result.map_err(convert_removal_to_conflict)?,
-            };
+    /// Returns the last directory that exists along each of `paths`, and the next name if there is one.
+    ///
+    /// A common prefix is resolved once. Otherwise a condition could hold in a deleted tree, for an update of its successor.
+    async fn find_last_directories<'a>(&self, paths: &[&[&'a [u8]]]) -> Result<Vec<(Node, Option<&'a [u8]>)>> {
+        let mut results = vec![(Node::ROOT, None); paths.len()];
+        for depth in 0..paths.iter().map(|names| names.len()).max().unwrap_or(0) {
+            let mut indexes_by_prefix = BTreeMap::<_, Vec<usize>>::new();
+            for (index, names) in paths.iter().enumerate() {
+                if depth < names.len() && results[index].1.is_none() {
+                    indexes_by_prefix.entry(&names[..=depth]).or_default().push(index);
+                }
+            }
+            let mut searches = Vec::new();
+            for (prefix, indexes) in &indexes_by_prefix {
+                searches.push(self.look_up_subdirectory(results[indexes[0]].0, prefix[depth]));
+            }
+            let outcomes: Vec<_> = stream::iter(searches).buffered(LOOKUP_CONCURRENCY_MAX).collect().await;
+            for ((prefix, indexes), outcome) in indexes_by_prefix.into_iter().zip(outcomes) {
+                let result = match outcome {
+                    Err(FileError::NotFound(_) | FileError::NotDirectory(_)) => {
+                        (results[indexes[0]].0, Some(prefix[depth]))
+                    }
+                    outcome => (outcome.map_err(convert_removal_to_conflict)?, None),
+                };
+                indexes.into_iter().for_each(|index| results[index] = result);
+            }
         }
-        Ok((directory, None))
+        Ok(results)
     }
 }
 

@@ -19,6 +19,7 @@
 mod append;
 mod conditional;
 mod creator;
+mod detached;
 mod directory;
 mod error;
 mod file;

@@ -31,7 +31,7 @@ impl FileSystem {
     }
 
     /// Frees the unlinked files that have had no renewal for `lifetime` of pool time, and get none within a further
-    /// `confirmation_delay`.
+    /// `confirmation_delay`. Also frees the trees that were deleted `lifetime` ago.
     pub async fn destroy_abandoned_files(&self, lifetime: Duration, confirmation_delay: Duration) -> Result<()> {
         let session = self.get_container().get_pool().get_session();
         session.refresh_stale_clock().await?;
@@ -54,7 +54,7 @@ impl FileSystem {
         for node in nodes {
             self.destroy_unlinked_if(node, is_abandoned).await?;
         }
-        Ok(())
+        self.free_detached_trees(None, lifetime).await
     }
 
     /// Frees an unlinked file if `condition` holds for the epoch of its last renewal.

@@ -91,10 +91,11 @@ impl NativeBlobStore {
     }
 
     /// Returns the epoch of the blob's write, its length and the slices within `bounds`. Each lookup reads the header
-    /// and the parts at one epoch.
+    /// and the parts at one epoch. The blob counts as missing if one of `tombstone_keys` then has a non-empty value.
     async fn read_blob(
         &self,
         key: &[u8],
+        tombstone_keys: &[String],
         bounds: Bounds,
         position: &ReadPosition,
     ) -> Result<Option<(Epoch, usize, Vec<Bytes>)>> {
@@ -104,8 +105,14 @@ impl NativeBlobStore {
         parts.end = parts.end.min(parts.start + SPECULATIVE_PART_COUNT_MAX);
         for _ in 0..LOOKUP_COUNT_MAX {
             let part_akeys: Vec<_> = parts.clone().map(format_part_akey).collect();
-            let keys: Vec<_> = part_akeys.iter().map(|akey| (key, &akey[..])).chain([(key, HEADER_AKEY)]).collect();
+            let mut keys: Vec<_> = part_akeys.iter().map(|akey| (key, &akey[..])).chain([(key, HEADER_AKEY)]).collect();
+            keys.extend(tombstone_keys.iter().map(|key| (key.as_bytes(), HEADER_AKEY)));
             let mut values = self.0.get_many(&keys, position).await?.value;
+            for tombstone in values.split_off(parts.len() + 1).into_iter().flatten() {
+                if decode::<(u8, usize)>(&tombstone.value)?.1 > 0 {
+                    return Ok(None);
+                }
+            }
             let Some(header) = values.pop().flatten() else { return Ok(None) };
             let (FORMAT_VERSION, length) = decode::<(u8, usize)>(&header.value)? else {
                 return Err(report_malformed("has an unknown format version"));
@@ -166,7 +173,7 @@ impl NativeBlobStore {
         Ok(headers.into_iter().map(|header| header.map(|header| header.epoch.0)).collect())
     }
 
-    /// Returns the epoch of the blob's write, its length and its bytes `[start:stop]`.
+    /// Returns the epoch of the blob's write, its length and its bytes `[start:stop]`. See `read_blob`.
     fn get(
         &self,
         py: Python<'_>,
@@ -174,8 +181,11 @@ impl NativeBlobStore {
         start: isize,
         stop: Option<usize>,
         position: Position,
+        tombstone_keys: Vec<String>,
     ) -> PyResult<Option<BlobTuple>> {
-        let blob = block_on(py, async || self.read_blob(key, Bounds { start, stop }, &position.into()).await)?;
+        let blob = block_on(py, async || {
+            self.read_blob(key, &tombstone_keys, Bounds { start, stop }, &position.into()).await
+        })?;
         blob.map(|(epoch, length, slices)| export_blob(py, epoch, length, &slices)).transpose()
     }
 }

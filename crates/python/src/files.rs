@@ -1,6 +1,6 @@
 //! Directories and files.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use epochstore_client::{Epoch, Versioned};
 use epochstore_files::{
@@ -107,10 +107,8 @@ impl NativeFileSystem {
         Ok(versions.into_iter().map(|version| version.map(|epoch| epoch.0)).collect())
     }
 
-    fn read_entry_epochs(&self, py: Python<'_>, items: Vec<ItemTuple>) -> PyResult<Vec<Option<u64>>> {
-        let items = Vec::from_iter(items.into_iter().map(import_item));
-        let epochs = run_file_call(py, self.0.read_entry_epochs(&items))?;
-        Ok(epochs.into_iter().map(|epoch| epoch.map(|epoch| epoch.0)).collect())
+    fn free_detached_trees(&self, py: Python<'_>, path: Option<&[u8]>, age_seconds_min: u64) -> PyResult<()> {
+        run_file_call(py, self.0.free_detached_trees(path, Duration::from_secs(age_seconds_min)))
     }
 
     fn read_item(
@@ -131,11 +129,13 @@ impl NativeFileSystem {
         py: Python<'_>,
         conditions: Vec<(ItemTuple, Option<u64>)>,
         updates: Vec<(ItemTuple, Option<Bound<'_, PyAny>>)>,
+        removed_trees: Vec<Vec<u8>>,
     ) -> PyResult<u64> {
         let conditions = conditions.into_iter().map(|(item, epoch)| (import_item(item), epoch.map(Epoch)));
         let updates = updates
             .into_iter()
             .map(|(item, value)| Ok((import_item(item), value.as_ref().map(share_bytes).transpose()?)))
+            .chain(removed_trees.into_iter().map(|path| Ok((TreeItem::Tree(path), None))))
             .collect::<PyResult<Vec<_>>>()?;
         Ok(run_file_call(py, self.0.replace_items(&Vec::from_iter(conditions), &updates))?.0)
     }

@@ -1,9 +1,12 @@
-# Closing a compressed file of `fsspec.open(...).open()` hides a failed write (open)
+# Closing a compressed file of `fsspec.open(...).open()` hides a failed write (external)
 
 **Found** by a model, as a tester. Above a quota, `write` and `close` succeeded and the file was empty. Only the finalizer printed the error.
 The tester saw the same with `zip://NAME::epochstore://`.
 
 **Cause.** fsspec adds the compressor itself, whose `close` neither flushes nor closes the file.
 
-**Open.** No fix was tried. `CompressedWriter` would apply if `OpenFile.open` were wrapped, but it lacks the compressor's other methods, and does not cover archives.
-The case `fsspec_compressed_close_hides_failure` is expected to fail.
+**External.** fsspec requires closing the `OpenFile`, or the archive's file system. No fix was tried. `CompressedWriter` would apply if `OpenFile.open` were wrapped, but it lacks the compressor's other methods, and does not cover archives.
+
+On a full local disk the gzip file is empty, and the exit status is 0. A local zip member's `close` does raise a failed write of the member, because it seeks, which flushes.
+It hides the failure of the archive's directory, without which no member is readable. In the pool, writes are queued beyond a seek, so both are hidden until the exit, whose status reports them.
+The case `fsspec_compressed_close_hides_failure` compares both formats.

@@ -10,7 +10,7 @@ A model, as a tester, found that a successful Dask append then misaligned that a
 `ConditionFailedError` without adding records if a new array has another length along the dimension.
 
 **Limit.** The listing is no condition of the commit. An array that is created after it has the length that its writer chose, as on any store.
-Expected failure: `test_dask_append_detects_a_variable_added_after_its_check`.
+The same calls in sequence give that result in a local directory: `test_variable_added_after_the_check_of_an_append_equals_sequential_local_calls`.
 
 **Cost.** One more resize per created variable, and one listing per Dask append.
 

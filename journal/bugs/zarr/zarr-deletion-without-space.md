@@ -19,6 +19,8 @@ is repeated with the deletion of 80 outer chunks, which makes it one.
 ended the shortage, a large deletion raises `NoSpaceError` and changes nothing. So may a shrink by under 70 chunks, or one whose
 document needs fragments on full disks. A deletion without a marker that is interrupted can leave a chunk that another writer stored during it.
 
+Since the [atomic deletion](../../zarr-atomic-deletion.md), a member that consolidated metadata lists is not deleted without that document.
+
 **Tests.** `test_zarr_transactions.py`, `the_puts_of_bulk_removals_have_their_own_bounded_allowances`, and the cases
 `zarr_deletion_refused_in_full_pool`, `zarr_deletion_marker_refused_in_full_pool`, `zarr_deletion_interrupted_in_full_pool`,
 `zarr_truncation_refused_in_full_pool` and `zarr_shrink_frees_nothing_above_quota`.

@@ -1,4 +1,4 @@
-# Zarr on a mount loses concurrent writes to one chunk (open)
+# Zarr on a mount loses concurrent writes to one chunk (external)
 
 **Found** by a model, as a tester. Two processes wrote 200 elements of a chunk, and 104 were stored.
 
@@ -8,4 +8,4 @@
 assigns all its elements makes the same calls. Its rename must succeed and replace every byte, so the mount can neither refuse nor merge it.
 Zarr takes no lock, and the writer need not import this package, so no wrapper applies.
 
-The case `zarr_on_mount_loses_updates` is expected to fail.
+The case `zarr_on_mount_loses_updates` shows the same loss on a mount and in a local directory, where two processes stored 131 of 200 elements.

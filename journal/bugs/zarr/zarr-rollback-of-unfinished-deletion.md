@@ -6,11 +6,12 @@
 
 **Fix.** A node whose document has the marker's epoch is live. Other keys of that epoch are garbage only if they have the name of a chunk or document.
 
-**Open.** The order of the writes is lost, so a later file with such a name outside any node is still removed. Nodes whose documents exceeded the deletion's first commit
+**Limit of that fix.** The order of the writes is lost, so a later file with such a name outside any node is still removed. Nodes whose documents exceeded the deletion's first commit
 now stay, with all their chunks; the fix remains because the earlier fault lost data. Keeping all keys would give new arrays the deleted chunks.
 A list of keys in the marker would be unbounded, and would match those of a restored array.
 
 **Also.** A recursive `put` below a marker raised in an fsspec transaction. It now removes the garbage outside the transaction.
 
 **Tests.** `test_rollback_keeps_files_added_after_a_deletion`, `test_deletion_is_finished_after_a_rollback`, `test_upload_in_a_transaction_omits_deleted_chunks`.
-Expected to fail: `test_rollback_keeps_the_scope_of_a_deletion`.
+
+**Replaced** by the [atomic deletion](../../zarr-atomic-deletion.md), which has none of these filters and limits. Its tests include `test_rollback_keeps_the_scope_of_a_deletion`.

@@ -13,5 +13,7 @@
 
 **Limit.** Listings, fsspec and a mount show the remaining keys as files until the deletion is finished.
 
+**Replaced** by the [atomic deletion](../../zarr-atomic-deletion.md), which has none of these filters and limits.
+
 **Tests.** `test_deletion_keeps_a_directory_that_was_moved_in_later`, `test_creation_finishes_a_deletion_above_its_url`,
 `test_unfinished_deletion_removes_no_later_write`, `test_unfinished_deletion_hides_all_its_arrays`, `test_deletion_above_a_url_hides_only_its_own_arrays`.

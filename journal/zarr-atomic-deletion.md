@@ -1,0 +1,48 @@
+# Deleting a Zarr directory in one commit
+
+## Problem
+
+A directory's keys can exceed one commit. Release 0.5.0 removed the documents, stored a marker, and removed the rest afterwards. Writers could still
+store keys below the marker, so three filters guessed which keys were garbage: by epoch, by a pattern of chunk names, and by the epochs of directories.
+A [rollback](bugs/zarr/zarr-rollback-of-unfinished-deletion.md) erases the epochs' order, and a [file copy](bugs/zarr/zarr-deletion-removed-restored-chunks.md)
+or a mount sees no marker. So later files were removed, and deleted chunks returned.
+
+## Design
+
+**At a URL,** one commit moves the directory's entry to a hidden directory (`crates/files/src/detached.rs`). No path reaches the tree, so mounts, copies
+and snapshots need no rule. Each commit that frees part of it requires all entries from the hidden directory down. It therefore fails once a rollback or a
+rename has given that part a path. A conditional commit resolves each prefix of its paths once: with separate lookups, its condition could hold in the deleted tree
+while its chunk went to the new one.
+
+**In a `ZarrStore`,** all keys below a marker are garbage. A read fetches its ancestors' markers at the epoch of its value, and a listing first lists the markers.
+A creation or a direct `set` requires that there is none, and otherwise finishes the deletion. Other writes need no new condition: they require a document or a generation
+key, which the cleanup removes before its last, empty listing.
+
+**In a full pool,** the deciding commit must be a bulk removal. A `ZarrStore` removes its first keys in it. At a URL, a refused commit is repeated with the destruction of
+one leaf directory or 32 files. If consolidated metadata lists the member and cannot be rewritten, the deletion is refused, because that entry would read as fill values.
+
+**Space** is freed by the deleter, by a repeated deletion or, after 60 s, by any writable open of the same kind of store. A recursive `rm` and a mount also free trees.
+The delay only avoids duplicate work.
+
+**A marker of 0.5.0** is empty, and may have live keys below it. It hides nothing and refuses writes until the deletion is repeated. That release removed documents
+before chunks, so an array that still opens has all its chunks.
+
+**A killed append or shrink** leaves chunks outside the shape. An empty file now accompanies its marker. A copy has only that file, and derives the marker from a listing.
+
+## Rejected, without being built
+
+| option | reason |
+|---|---|
+| The shape marker itself as a file | A quota refuses contents, so an append that has reached the quota could not be fenced and cleared. |
+| Refusing reads below a marker of 0.5.0 | A snapshot cannot repeat the deletion, and restored arrays could not be saved. |
+| Hiding only documents in a `ZarrStore` | A restore that skips existing keys would skip garbage, which its first `set` then removes. |
+| A version in each key's prefix | It changes the stored keys, and adds a dependent lookup to every access. |
+| An indirection for the root directory | It adds a lookup to every path. A store at the root is instead emptied in one commit, or refused above 4,096 entries. |
+
+## Cost
+
+In a `ZarrStore`, a read and a direct `set` also involve the groups of the markers. A writable open makes one listing.
+
+## Tests
+
+`test_zarr_deletion.py`, and the cases `zarr_url_deletion_in_full_pool` and `zarr_paused_deletion_frees_restored_array`.
