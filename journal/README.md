@@ -119,6 +119,7 @@ current ones.
 - [non-blocking-gets](non-blocking-gets.md): their design, a rank's idle memory, and Fortran and Python against C.
 - [fortran-array-arguments](fortran-array-arguments.md): which dummy arguments gfortran passes correctly.
 - [python-conversions-and-signals](python-conversions-and-signals.md): checked conversions and their cost, and calls from signal handlers.
+- [zarr-atomic-deletion](zarr-atomic-deletion.md): one deciding commit, in place of guessing which keys are garbage.
 - [zarr-conditional-writes](zarr-conditional-writes.md): connecting Zarr's read to its write, so that no update is lost.
 - [exact-netcdf-conversion](exact-netcdf-conversion.md): imports and exports that are exact or refused.
 - [xarray-whole-runs](xarray-whole-runs.md): stacking checkpoints lazily, and three designs for point series under Dask.

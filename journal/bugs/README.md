@@ -46,8 +46,8 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [fsspec-block-cache-update](fsspec/fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
 - [fsspec-cached-append](fsspec/fsspec-cached-append.md): Modes `a` and `r+` through an fsspec cache erased other writers' appends.
 - [fsspec-cached-exclusive-creation](fsspec/fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
-- [fsspec-cached-read-undoes-write](fsspec/fsspec-cached-read-undoes-write.md): A read through `filecache::` undoes an open write (open).
-- [fsspec-compressed-close](fsspec/fsspec-compressed-close.md): Closing a compressed file of `fsspec.open(...).open()` hides a failed write (open).
+- [fsspec-cached-read-undoes-write](fsspec/fsspec-cached-read-undoes-write.md): A read through `filecache::` undoes an open write (external).
+- [fsspec-compressed-close](fsspec/fsspec-compressed-close.md): Closing a compressed file of `fsspec.open(...).open()` hides a failed write (external).
 - [fsspec-identity-by-name](fsspec/fsspec-identity-by-name.md): Copies and caches of fsspec objects followed names.
 - [fsspec-interrupted-close](fsspec/fsspec-interrupted-close.md): After Ctrl-C in an outage, closing an fsspec file waits for timeouts (open).
 - [fsspec-lost-writes](fsspec/fsspec-lost-writes.md): fsspec files lost queued writes.
@@ -334,11 +334,11 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [zarr-deletion-without-space](zarr/zarr-deletion-without-space.md): Zarr could not free space in a full pool.
 - [zarr-early-mapper](zarr/zarr-early-mapper.md): A mapper that preceded the import of Zarr lost appends.
 - [zarr-first-url-call](zarr/zarr-first-url-call.md): A process's first `open_array` of a URL failed beside a concurrent creation.
-- [zarr-handle-keeps-dask-keys](zarr/zarr-handle-keeps-dask-keys.md): A Zarr handle keeps its Dask keys after a write (open).
+- [zarr-handle-keeps-dask-keys](zarr/zarr-handle-keeps-dask-keys.md): A Zarr handle keeps its Dask keys after a write (external).
 - [zarr-hierarchy-creation](zarr/zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
 - [zarr-hierarchy-overwrite](zarr/zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.
 - [zarr-multi-key-updates](zarr/zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.
-- [zarr-on-mount](zarr/zarr-on-mount.md): Zarr on a mount loses concurrent writes to one chunk (open).
+- [zarr-on-mount](zarr/zarr-on-mount.md): Zarr on a mount loses concurrent writes to one chunk (external).
 - [zarr-pickled-shards](zarr/zarr-pickled-shards.md): An unpickled sharded Zarr array of bytes refused writes.
 - [zarr-prefix-listing](zarr/zarr-prefix-listing.md): A Zarr array's size included other arrays.
 - [zarr-reload-changed-handle](zarr/zarr-reload-changed-handle.md): Reloading Zarr metadata changed the handle, and some writes bypassed it.
