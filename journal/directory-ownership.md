@@ -22,3 +22,6 @@ The new evidence is a fragment's *home*, the server on which the placement puts 
 
 **Limits.** The majorities are over samples of 2,048 copies per container and group. A server's own disk stays read-only until `--adopt` if it has no needed fragment and
 an extension or exclusion has changed its homes. A disk without fragments is accepted by any server that all its replicas name.
+
+In 12 upgrades of format 3 pools with 6 to 20 servers and 2 or 4 disks each, after a failure, an exclusion, an extension, a replaced disk, the deletion of all data or no change, all data was readable and no server exited.
+One disk, in an extended pool, was still unverified after 15 s. Also accepting the homes of the pool's first placement might prove it. That was not built, because an exclusion shifts homes to neighbours, whose disks could then pass too.
