@@ -38,6 +38,7 @@ int main(int argument_count, char **arguments) {
     CHECK(epochstore_open_run(NULL, "run", 0, &run));
     if (rank == 0) {
         CHECK(epochstore_begin_checkpoint(run, step, NULL, &checkpoint));
+        if (closes_early) CHECK(epochstore_set_writer_count(checkpoint, 2));
         CHECK(epochstore_export_checkpoint(checkpoint, exported, sizeof exported, &length));
         if (write(peer, exported, length) < 0 || read(peer, &byte, 1) != 1) return 4;
         CHECK(epochstore_commit(checkpoint) != (closes_early ? EPOCHSTORE_OK : EPOCHSTORE_ERROR_INCOMPLETE));

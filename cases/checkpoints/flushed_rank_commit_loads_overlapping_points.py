@@ -1,7 +1,7 @@
 """The commit of complete, scattered variables with overlapping puts must not load all points into the owner.
 
 A C rank writes every element in two puts, which share 1% of the points, like mesh partitions with shared nodes.
-It closes its handle in step 1, and only flushes in step 2, as the MPI helper of 0.4.0 does.
+It closes its handle in step 1, and only flushes in step 2, whose commit must be refused.
 The owner puts nothing. Its peak memory in step 2 must not exceed that of step 1 by more than 192 MiB.
 Promise: LI14 (checkpoint metadata stays within 192 MiB). Fault: none. The control closes the handle in both steps.
 """
@@ -39,9 +39,10 @@ int main(int argument_count, char **arguments) {
     CHECK(epochstore_open_run(NULL, "run", 0, &run));
     if (rank == 0) {
         CHECK(epochstore_begin_checkpoint(run, step, NULL, &checkpoint));
+        CHECK(epochstore_set_writer_count(checkpoint, 2));
         CHECK(epochstore_export_checkpoint(checkpoint, exported, sizeof exported, &length));
         if (write(peer, exported, length) < 0 || read(peer, &byte, 1) != 1) return 4;
-        CHECK(epochstore_commit(checkpoint));
+        CHECK(epochstore_commit(checkpoint) != (closes_early ? EPOCHSTORE_OK : EPOCHSTORE_ERROR_INCOMPLETE));
         close(peer);
         wait(NULL);
         struct rusage usage;

@@ -1,14 +1,15 @@
-# A worker that dies before its first call is not detected (open)
+# A worker that dies before its first call was not detected
 
 **Found** by a model, as a tester. A run's first checkpoint committed, with zeros for that worker's part.
 
 **Cause.** Coverage is required only if the latest checkpoint had it.
 
-**Open.** Without `writer_count`, the pool gets the same requests as from a correct program with a partly written variable, so it cannot refuse one
-and accept the other. The case `unstarted_worker_commits_zeros` is expected to fail.
+With a fill value it affected any checkpoint, and retention then deleted the complete one.
 
-Its library calls are those of the README's example, which writes 8 of 64 planes in a first checkpoint. The worker makes none, so only the
-program knows that it should have written.
+**Fix.** An attempt that was shared without a writer count must [write every element](../../close-records.md). The README's example,
+which writes 8 of 64 planes, shares nothing and still commits.
+
+**Tests.** `unstarted_worker_commits_zeros`, `test_unstarted_worker_does_not_replace_a_complete_checkpoint`.
 
 | rule | why it is rejected |
 |---|---|

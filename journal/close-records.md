@@ -1,0 +1,24 @@
+# Close records
+
+**Problem.** A commit inferred that its writers had finished: from a flush, or from silence. Fault cases committed checkpoints without
+a worker that never started, without the overwrite of a rank that died after a flush, and without a rank whose records a
+rollback of all disks had removed. Four stored states (`Unclosed`, `InBlock`, `Idle`, `SharedProcess`) each marked one suspicion,
+so a lost state meant success.
+
+**Decision.** One positive, immutable record replaces them. A close stores a writer id and the count of the flush records that it
+covers. The counts must add up to the flush records in the pool, and the distinct ids to the writer count. A shared attempt without a
+count must write everything. A Python put outside a block closes without an id, so it is durable but finishes no writer.
+
+| option | why it was rejected |
+|---|---|
+| A mandatory writer count | Dask's process count is unknown, and a serial program needs none. |
+| Failing an unclosed rank at once | A flush, a barrier and then the close is a natural order, and would race with the commit. So a close passes the fence for 5 s. |
+| Waiting for closes before the fence | It adds a read of every group to every commit. |
+| Counting Python copies | A process pool makes one per task, which hides a missing process. |
+| Accepting an unreached count if every element is written | It loses overwrites although the program has stated its writers. |
+
+**Limit.** Without an exact count, a worker that would only have overwritten elements sends the same calls as an idle one
+(`uncounted_worker_dies_before_overwrite`). The same holds for a process that has closed once and dies before it writes again.
+
+**Cost.** A close adds one value to the batch of its rank's last flush record, and no request. The commit reads it with the flush records.
+Without a count, fingerprints prove an exact tiling at no cost. Only overlapping puts need their union.
