@@ -40,7 +40,7 @@ def check_behaviour(pool):
         with run.begin_checkpoint(0) as attempt:
             for name in NAMES:
                 attempt.define(name, (2, 4), "u8", fill_value=0, incremental=is_incremental)[:] = 9
-        attempts.append(run.begin_checkpoint(1))
+        attempts.append(run.begin_checkpoint(1, writer_count=1))
         for name in NAMES:
             attempts[-1].define(name, (2, 4), "u8", fill_value=0, incremental=is_incremental)
         handles.append(pickle.dumps(attempts[-1]).hex())

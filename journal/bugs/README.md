@@ -22,7 +22,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [unavailable-beginning](checkpoints/unavailable-beginning.md): A beginning that reported no change had fenced the running job.
 - [unfenced-aborted-attempt](checkpoints/unfenced-aborted-attempt.md): An aborted attempt wrote into its successor.
 - [unfinished-writers](checkpoints/unfinished-writers.md): A missing rank counted as finished.
-- [unstarted-worker](checkpoints/unstarted-worker.md): A worker that dies before its first call is not detected (open).
+- [unstarted-worker](checkpoints/unstarted-worker.md): A worker that dies before its first call was not detected.
 - [writer-count-of-processes](checkpoints/writer-count-of-processes.md): The writer count took one process for two, or for none.
 
 ## files

@@ -7,6 +7,6 @@ refused if a worker's first copy had only opened a variable.
 
 **Cause.** The first copy that a process attached stood for that process. The owner took no part, and that copy need not flush.
 
-**Fix.** A process's handles of an attempt share a flag, which the owner or the first flush sets. It has no cost.
+**Fix.** A process's copies close with one writer id, and those in the owner's process with none.
 
 **Tests.** The cases `owner_copy_hides_missing_worker` and `unflushed_first_copy_refuses_commit`.
