@@ -6,6 +6,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import random
@@ -739,3 +740,20 @@ def test_long_read_returns_current_bytes_holes_and_size(first: Path, second: Pat
             buffers = [bytearray(6_000_000 // buffer_count) for _ in range(buffer_count)]
             byte_count = os.preadv(reader.fileno(), buffers, 3)
             assert b"".join(buffers)[:byte_count] == data.ljust(size, b"\0")[3:6_000_003]
+
+
+def test_container_credential_sees_its_quota(local_pool: LocalPool, run: epochstore.Run, tmp_path: Path) -> None:
+    pool_path, quota_bytes, mount_indexes = tmp_path / "pool.toml", 64 << 20, itertools.count()
+    local_pool.run_command("credential", "create", "--container", run.name, "--read-only", "--output", pool_path)
+
+    def read_space() -> tuple[int, int, int]:
+        """Return the total, used and free bytes from a new mount, which has no cached result."""
+        with mount_container(run, tmp_path / str(next(mount_indexes)), "--pool", str(pool_path)) as directory:
+            assert os.statvfs(directory).f_flag & os.ST_RDONLY
+            return shutil.disk_usage(directory)
+
+    assert read_space()[2] > quota_bytes
+    local_pool.run_command("container", "set-quota", run.name, str(quota_bytes))
+    FileSystem(run).pipe_file("file", random.Random(0).randbytes(quota_bytes // 4))
+    wait_until(lambda: quota_bytes // 4 <= read_space()[1] < quota_bytes)
+    assert read_space()[0] == quota_bytes

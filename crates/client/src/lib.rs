@@ -66,7 +66,7 @@ pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;
 pub use read_window::{ReadExecutor, ReadWindow, WindowPlan};
 pub use replacement::{ArrayReplacement, UnfinishedReplacement};
-pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary};
+pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary, Space};
 pub use stream::{STREAM_UNIT_BYTES, Stream, StreamId, StreamReader};
 pub use support::RetryTimer;
 pub use view::{ReadPosition, Versioned};

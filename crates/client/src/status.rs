@@ -1,6 +1,7 @@
 //! The state of a whole pool, aggregated from what each reachable server reports.
 
 mod health;
+mod space;
 mod times;
 mod tolerance;
 
@@ -20,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::health::Health;
 use self::health::{assess_health, list_problems};
+pub use self::space::Space;
 use self::times::describe_time_offset;
 use crate::support::reject_reply;
 use crate::{Error, Pool, Result};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use epochstore_client::{Error, WriteBudget};
+use epochstore_client::{Space, WriteBudget};
 use epochstore_files::{DirectoryEntry, File, FileError, FileSystem, Node, NodeKind, ObservedNode};
 use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, OpenFlags};
@@ -73,13 +73,6 @@ pub(crate) struct InodeReference<'a> {
     /// The id under which the kernel gets the reference.
     pub(crate) id: INodeNo,
     is_transferred: bool,
-}
-
-/// The raw space of the pool.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Space {
-    pub(crate) used_bytes: u64,
-    pub(crate) available_bytes: u64,
 }
 
 impl InodeReference<'_> {
@@ -339,8 +332,7 @@ impl MountState {
         }
     }
 
-    /// Returns zeros if the credential may not ask for the pool's status. Concurrent calls share one result, even a
-    /// failure, so that their timeouts do not add up.
+    /// Concurrent calls share one result, even a failure, so that their timeouts do not add up.
     pub(crate) async fn get_space(&self) -> Result<Space> {
         let start_time = Instant::now();
         let mut cached = self.space.lock().await;
@@ -349,11 +341,7 @@ impl MountState {
         {
             return result;
         }
-        let result = match self.file_system.get_container().get_pool().get_status().await {
-            Ok(status) => Ok(Space { used_bytes: status.used_bytes, available_bytes: status.available_bytes }),
-            Err(Error::PermissionDenied(_)) => Ok(Space::default()),
-            Err(error) => Err(report_error(error.into())),
-        };
+        let result = self.file_system.get_container().get_space().await.map_err(|error| report_error(error.into()));
         *cached = Some((Instant::now(), result));
         result
     }

@@ -98,6 +98,19 @@ impl TargetSpace {
     }
 }
 
+/// The answer to `Request::GetSpace`. It says nothing about another container.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceReport {
+    /// See [`StorageStatus::used_bytes`].
+    pub used_bytes: u64,
+    /// The free space of each target.
+    pub target_spaces: Vec<TargetSpace>,
+    /// The version of the catalog that has `quota`.
+    pub catalog_version: crate::CatalogVersion,
+    /// The container's quota, if it has one.
+    pub quota: Option<crate::Quota>,
+}
+
 /// One container's share of a group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContainerUsage {

@@ -77,6 +77,7 @@ fn classify_request(request: &Request) -> (&'static str, Right) {
         Request::ReportInventoryChange { .. } => ("reporting a changed inventory", Right::Serve),
         Request::Pool(request) | Request::PoolUpdate(request, _) => classify_pool_request(request),
         Request::GetStatus => ("reading a server's status", Right::Administer),
+        Request::GetSpace(container) => ("reading a server's space", Right::Read(*container)),
         Request::Scrub => ("starting a scrub", Right::Administer),
         Request::Sweep => ("starting a sweep", Right::Administer),
         Request::GroupPeer { .. } | Request::PoolPeer(_) => ("a peer message", Right::Serve),

@@ -85,6 +85,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (ReadOnly, group(read)),
         (ReadOnly, group(GroupRequest::FindUnreadable(search))),
         (ReadOnly, create_fetch(1)),
+        (ReadOnly, Request::GetSpace(container)),
         (ReadOnly, Request::ReportBadFragment { scope: SCOPE, fragment: FRAGMENT }),
         (ReadWrite, create_store()),
         (ReadWrite, group(GroupRequest::Commit(commit))),
