@@ -6,6 +6,7 @@ use epochstore_protocol::{
     CheckpointChange, CheckpointId, Epoch, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, RunMarker,
     Snapshot, draw_random_id,
 };
+use futures::TryFutureExt;
 use futures::future::try_join;
 
 use crate::pool::ContainerKey;
@@ -110,10 +111,10 @@ impl Container {
         validate_name("snapshot", name)?;
         let mut attempt_count = 0;
         loop {
-            let (token, epoch) = self.close_epoch().await?;
             attempt_count += 1;
-            match self.record_snapshot(token, name, epoch, lifetime).await {
-                // The provisional pin expired while this process was paused.
+            match self.close_epoch().and_then(|(token, epoch)| self.record_snapshot(token, name, epoch, lifetime)).await
+            {
+                // The provisional pin expired while this process was paused, or the groups were stopped at the epoch.
                 Err(Error::EpochReclaimed { .. }) if attempt_count < SNAPSHOT_ATTEMPT_COUNT_MAX => {}
                 result => return result,
             }

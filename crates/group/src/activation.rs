@@ -56,6 +56,8 @@ pub(crate) struct Activation {
     required_epoch: Epoch,
     /// That of the last [`Sources`].
     is_loss_accepted: bool,
+    /// Whether the last [`Sources`] have their logs from disks, and not from a surviving process.
+    has_restarted_sources: bool,
     /// The clock when the reported position first arrived. Replicas had restarted by then, so every lost write is earlier.
     /// A candidate that is created while the group waits for the operator is later.
     restart_epoch: Option<Epoch>,
@@ -103,6 +105,7 @@ impl Activation {
             witness: None,
             required_epoch: Epoch::ZERO,
             is_loss_accepted: false,
+            has_restarted_sources: false,
             restart_epoch: None,
             refused_end: None,
             step: Step::Record,
@@ -304,7 +307,7 @@ impl Activation {
     ) {
         if let Step::Seal(adoption) = &mut self.step {
             adoption.reported_position = Some(position);
-            self.restart_epoch.get_or_insert(context.get_clock());
+            self.restart_epoch.get_or_insert(Epoch::ZERO.compute_successor(self.group, context.get_pool_time()));
             self.try_adoption(replicas, context);
         }
     }
@@ -317,7 +320,8 @@ impl Activation {
             return;
         };
         (self.required_epoch, self.is_loss_accepted) = (required_epoch, is_loss_accepted);
-        if !predecessor.replicas.contains(&sources[0]) {
+        self.has_restarted_sources = !predecessor.replicas.contains(&sources[0]);
+        if self.has_restarted_sources {
             context.count_rare_event("log of a restarted replica adopted");
         }
         if sources.len() > 1 {
@@ -354,8 +358,8 @@ impl Activation {
                 self.begin_seal(replicas, context);
             }
             Some(mut state) => {
-                if let Some(restart_epoch) = self.restart_epoch.filter(|_| self.is_loss_accepted) {
-                    state.record_lost_epochs(restart_epoch);
+                if let Some(restart_epoch) = self.restart_epoch.filter(|_| self.has_restarted_sources) {
+                    state.record_restart(restart_epoch, self.is_loss_accepted);
                 }
                 self.begin_install(state, replicas, context);
             }

@@ -13,6 +13,8 @@ pub enum InjectedFault {
     SkipDeduplication,
     /// Treats log records as durable as soon as they are submitted to the disk.
     AcknowledgeBeforePersistence,
+    /// Answers at an epoch from before a restart without asking whether a restore has discarded it.
+    SkipGapCheck,
 }
 
 impl HostOptions {

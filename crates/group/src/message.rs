@@ -1,5 +1,7 @@
 //! Messages between hosts. Each may be lost, duplicated, delayed or reordered.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use epochstore_protocol::{
     CommitId, CommitPart, ConfigurationId, ContainerId, Epoch, GroupConfiguration, GroupId, MapVersion, Result,
@@ -105,7 +107,7 @@ pub(crate) struct TransactionEnvelope {
     pub message: TransactionMessage,
 }
 
-/// Every message but `Prepare` and `Inquire` states a fact of the sender's committed log, so it stays true however
+/// Every message but `Prepare` and the inquiries states a fact of the sender's committed log, so it stays true however
 /// late it arrives and whichever leader receives it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TransactionMessage {
@@ -121,6 +123,10 @@ pub(crate) enum TransactionMessage {
     Inquire { id: CommitId, demand: Demand, round: InquiryRound },
     /// The commit will be aborted or get an epoch above `closed`. It was undecided when the inquiry of `round` arrived.
     Undecided { id: CommitId, closed: Epoch, round: InquiryRound },
+    /// One of the sender's restart gaps. Answered by `GapOverlaps`.
+    InquireGap(Range<Epoch>),
+    /// The parts of the inquirer's `gap` that are in restart gaps of the sender too.
+    GapOverlaps { gap: Range<Epoch>, overlaps: Vec<Range<Epoch>> },
 }
 
 /// A participant's part of one attempt of a commit.

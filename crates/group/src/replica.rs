@@ -270,7 +270,10 @@ type ImageHeader = (GroupConfiguration, GroupState, Vec<Bytes>);
 fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: Rope) -> Rope {
     let mut image = Rope::from(Bytes::from_static(&[IMAGE_FORMAT_VERSION]));
     let header = (configuration, state, records, state.outcomes.copy_fence, &state.outcomes.expired_results);
-    let header = if state.lost_epochs.is_empty() { encode(&header) } else { encode(&(header, &state.lost_epochs)) };
+    let header = match state.lost_epochs.is_empty() && state.restart_gaps.is_empty() {
+        true => encode(&header),
+        false => encode(&(header, &state.lost_epochs, &state.restart_gaps)),
+    };
     image.push_delimited(header.into());
     index.iter_parts().for_each(|part| image.push_part(part.clone()));
     image
@@ -288,7 +291,12 @@ fn split_image(mut image: Rope) -> Result<(ImageHeader, Rope)> {
             let bytes = image.take_delimited().unwrap_or_default();
             let ((mut header, copy_fence, expired_results), suffix): ((ImageHeader, _, _), _) = decode_prefix(&bytes)?;
             if !suffix.is_empty() {
-                header.1.lost_epochs = decode(suffix)?;
+                let (lost_epochs, suffix) = decode_prefix(suffix)?;
+                header.1.lost_epochs = lost_epochs;
+                // An image of disk format 5 ends here.
+                if !suffix.is_empty() {
+                    header.1.restart_gaps = decode(suffix)?;
+                }
             }
             header.1.outcomes.copy_fence = copy_fence;
             header.1.outcomes.expired_results = expired_results;

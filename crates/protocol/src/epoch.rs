@@ -40,6 +40,11 @@ impl Epoch {
         Duration::from_micros((self.0 >> GROUP_BITS) * TICK_MICROSECONDS)
     }
 
+    /// Returns the group that issued this epoch, if one did.
+    pub fn get_group(self) -> GroupId {
+        GroupId((self.0 % (1 << GROUP_BITS)) as u16)
+    }
+
     /// Returns the generation that contains this epoch.
     pub fn to_generation(self) -> Generation {
         Generation(u32::try_from(self.to_unix_time().as_secs()).unwrap_or(u32::MAX))

@@ -9,7 +9,7 @@ mod cluster;
 #[cfg(feature = "scenarios")]
 mod scenario;
 
-pub use cluster::{CONTAINER, Cluster, ClusterOptions, Counters, Disk, HostConfigurator, Notification, Server};
+pub use cluster::{Backup, CONTAINER, Cluster, ClusterOptions, Counters, Disk, HostConfigurator, Notification, Server};
 #[cfg(feature = "scenarios")]
 pub use scenario::{
     DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, LIVE_DEVICE_FAULT_SEEDS, Report, TINY_THRESHOLD_SEEDS,

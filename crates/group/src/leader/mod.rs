@@ -14,6 +14,7 @@ mod participant;
 mod priority;
 mod quota;
 mod reads;
+mod restart_gaps;
 mod retention;
 mod time_limits;
 
@@ -33,6 +34,7 @@ use self::participant::Participant;
 use self::priority::DeferredEntry;
 use self::quota::QuotaAccounts;
 use self::reads::Read;
+use self::restart_gaps::GapInquiries;
 use self::retention::RetentionSchedule;
 use crate::activation::format_servers;
 use crate::context::Context;
@@ -67,6 +69,7 @@ pub(crate) struct Leader {
     quota_accounts: QuotaAccounts,
     coordinator: Coordinator,
     participant: Participant,
+    gap_inquiries: GapInquiries,
     deferred_entries: Vec<DeferredEntry>,
     transaction_deadline: Option<Duration>,
     /// When this leader began to serve, or last received a map.
@@ -143,6 +146,7 @@ impl Leader {
             quota_accounts: QuotaAccounts::new(),
             coordinator: Coordinator::default(),
             participant: Participant::default(),
+            gap_inquiries: GapInquiries::default(),
             deferred_entries: Vec::new(),
             transaction_deadline: None,
             last_change_time: context.now.monotonic,
@@ -181,6 +185,7 @@ impl Leader {
     }
 
     pub fn handle_request(&mut self, token: u64, request: GroupRequest, context: &mut Context) {
+        let Some(request) = self.admit_past_gaps(token, request, context) else { return };
         let admission = self.log.check_capacity().and_then(|()| match request {
             GroupRequest::Commit(commit) => self.handle_commit(token, commit, context),
             GroupRequest::Abort { container, id } => self.handle_abort(token, container, id, context),
@@ -248,6 +253,10 @@ impl Leader {
                 self.handle_inquiry(Inquiry { participant: source, id, round }, demand, context)
             }
             TransactionMessage::Undecided { id, closed, round } => self.handle_undecided(id, closed, round),
+            TransactionMessage::InquireGap(gap) => self.handle_gap_inquiry(source, gap, context),
+            TransactionMessage::GapOverlaps { gap, overlaps } => {
+                self.handle_gap_overlaps(source, &gap, &overlaps, context)
+            }
         }
     }
 
@@ -288,7 +297,8 @@ impl Leader {
         self.retry_deferred_entries(context);
         self.check_retention(context);
         self.log.flush(&mut self.replica, context);
-        if self.transaction_deadline.is_none() && !(self.coordinator.is_idle() && self.participant.is_idle()) {
+        let is_idle = self.coordinator.is_idle() && self.participant.is_idle() && self.gap_inquiries.is_idle();
+        if self.transaction_deadline.is_none() && !is_idle {
             self.transaction_deadline = Some(context.now.monotonic + TRANSACTION_CHECK_INTERVAL);
         }
     }
@@ -313,7 +323,7 @@ impl Leader {
         if self.backfill.is_some() {
             context.count_rare_event("leader stepped down before the backfill");
         }
-        let Self { group, mut replica, log, coordinator, participant, deferred_entries, .. } = *self;
+        let Self { group, mut replica, log, coordinator, participant, gap_inquiries, deferred_entries, .. } = *self;
         let lagging = format_servers(log.list_lagging_servers());
         let reason = format!("its replicas are being reconfigured; it was waiting for servers [{lagging}]");
         let in_doubt = Error::OutcomeUnknown(format!("group {group} may have logged the update, but {reason}"));
@@ -326,6 +336,7 @@ impl Leader {
             };
             fail_request(&waiter, error, context);
         }
+        gap_inquiries.into_tokens().for_each(|token| context.send_not_ready(token, group, &reason));
         replica
     }
 
@@ -420,6 +431,7 @@ impl Leader {
     fn check_transactions(&mut self, retry_interval: Duration, context: &mut Context) {
         self.check_coordinations(retry_interval, context);
         self.check_intents(retry_interval, context);
+        self.check_gap_inquiries(retry_interval, context);
     }
 
     fn check_container(&self, container: ContainerId, context: &Context) -> Result<()> {

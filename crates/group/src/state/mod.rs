@@ -20,6 +20,9 @@ use crate::HostOptions;
 use crate::entry::{ContainerList, Entry, LogPosition};
 use crate::fault::InjectedFault;
 
+/// Older gaps are dropped, and their epochs are then readable without verification.
+const RESTART_GAP_COUNT_MAX: usize = 4096;
+
 /// The replicated state. A replica's image stores `index` separately, in the index's own encoding.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GroupState {
@@ -37,9 +40,12 @@ pub(crate) struct GroupState {
     pub pending_write_fences: BTreeMap<CommitId, (ContainerId, u64)>,
     /// The commits that this group coordinated, until every participant has applied them.
     pub decisions: BTreeMap<CommitId, Decision>,
-    /// The epochs whose writes an accepted loss may have discarded. They end the image's header, if there are any.
+    /// The epochs whose writes an accepted loss may have discarded.
     #[serde(skip)]
     pub lost_epochs: Vec<Range<Epoch>>,
+    /// The epochs between the last one and each restart from disks, ascending. See `leader::restart_gaps`.
+    #[serde(skip)]
+    pub restart_gaps: Vec<Range<Epoch>>,
     #[serde(skip)]
     pub index: GroupIndex,
 }
@@ -135,10 +141,25 @@ impl GroupState {
         Outcome::Done
     }
 
-    /// Makes the epochs between the last one and `restart_epoch` unreadable, and closes `restart_epoch`.
-    pub fn record_lost_epochs(&mut self, restart_epoch: Epoch) {
-        self.lost_epochs.push(Epoch(self.last_epoch.0.saturating_add(1))..restart_epoch);
+    /// Records the gap between the last epoch and `restart_epoch`, which it closes. An accepted loss makes it unreadable.
+    pub fn record_restart(&mut self, restart_epoch: Epoch, is_loss_accepted: bool) {
+        let gap = Epoch(self.last_epoch.0.saturating_add(1))..restart_epoch;
+        if gap.is_empty() {
+            return;
+        }
+        if is_loss_accepted {
+            self.lost_epochs.push(gap.clone());
+        }
+        if self.restart_gaps.len() >= RESTART_GAP_COUNT_MAX {
+            self.restart_gaps.remove(0);
+        }
+        self.restart_gaps.push(gap);
         self.close_epoch(restart_epoch);
+    }
+
+    pub fn find_restart_gap(&self, epoch: Epoch) -> Option<&Range<Epoch>> {
+        let index = self.restart_gaps.partition_point(|gap| gap.end <= epoch);
+        self.restart_gaps.get(index).filter(|gap| gap.contains(&epoch))
     }
 
     /// Refuses a lost epoch. A read of the latest state, which can get one from an idle group, restarts at `horizon`.

@@ -9,4 +9,5 @@ mod links;
 mod maintenance;
 mod quota;
 mod requests;
+mod restore;
 mod time_limits;

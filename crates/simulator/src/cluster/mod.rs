@@ -1,5 +1,6 @@
 //! Group hosts, disks, a network and a pool service in memory. Everything random comes from one seed.
 
+mod backup;
 mod clocks;
 mod events;
 mod server;
@@ -20,6 +21,7 @@ use epochstore_protocol::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::backup::Backup;
 use self::events::Delivery;
 pub use self::server::{Disk, Server};
 
