@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use epochstore_client::{Pool, ReadPosition};
+use epochstore_client::{Error, Pool, ReadPosition};
 use epochstore_local_cluster::{SERVER_KEY_FILE_NAME, StartOptions, TemporaryCluster};
+use epochstore_protocol::CheckpointId;
 
 use crate::common::generate_bytes;
 use crate::{BINARY, start_cluster};
@@ -164,4 +165,28 @@ async fn pool_service_files_that_are_older_than_the_indexes_need_consent() {
     run_recovery(&cluster, &[], "a group's failover");
     run_recovery_with_options(&cluster, ["--accept-loss".to_owned()], "continues from");
     verify_array(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn no_promotion_spans_an_accepted_loss() {
+    let cluster = start_cluster(5);
+    write_array(&cluster, 1).await;
+    let open_container = async || Pool::connect(&cluster.get_pool_path()).await?.open_container("storm").await;
+    for (serial, is_quorum_lost) in [(1, false), (2, true)] {
+        let id = CheckpointId { serial, step: 1 };
+        let candidate = open_container().await.unwrap().create_candidate(id).await.unwrap();
+        if is_quorum_lost {
+            cluster.kill_servers([3, 4]).unwrap();
+            write_array(&cluster, 1).await;
+            cluster.stop().unwrap();
+            (0..3).for_each(|index| std::fs::remove_dir_all(get_pool_directory(&cluster, index)).unwrap());
+            (0..5).for_each(|index| cluster.start_server(index).unwrap());
+        }
+        run_recovery_with_options(&cluster, ["--accept-loss".to_owned()], "continues from");
+        verify_array(&cluster, 1).await;
+        let container = open_container().await.unwrap();
+        let result = container.promote_candidate(&candidate, id).await;
+        assert!(matches!(result, Err(Error::NotFound(_))), "is_quorum_lost={is_quorum_lost}: {result:?}");
+        assert_eq!(container.list_snapshots().await.unwrap(), []);
+    }
 }

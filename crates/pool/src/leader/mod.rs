@@ -134,7 +134,7 @@ impl Leader {
             LeaderRequest::Register(registration) => encode_reply(&self.register_server(registration).await?),
             LeaderRequest::Readmit(instance) => encode_reply(&self.readmit_server(node, instance).await?),
             LeaderRequest::ForgetLogPositions => {
-                encode_reply(&self.commit_operation(Operation::ForgetLogPositions).await.map(drop)?)
+                encode_reply(&self.commit_operation(Operation::AcceptLoss(None)).await.map(drop)?)
             }
             LeaderRequest::IsMember(id) => {
                 self.confirm_leadership().await?;

@@ -76,13 +76,15 @@ pub(crate) enum Operation {
     },
     /// The first entry after a loss of the quorum, with a server's catalog if that is newer than the log's.
     RecoverState(Option<StoredCatalog>, Option<Reconstruction>),
-    /// The operator accepts that groups lose the records that their remaining index replicas lack.
+    /// Before disk format 6, the operator accepts that groups lose the records that their remaining index replicas lack.
     ForgetLogPositions,
     /// Refused after a later attempt of the same call.
     BeginAttempt(UpdateAttempt),
     /// `BeginAttempt`, and if that succeeds, `ExecuteAs`.
     ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
     ChangeServers(ServerChange),
+    /// `RecoverState` with these arguments, or else `ForgetLogPositions`. Unlike those, it deletes all commit candidates.
+    AcceptLoss(Option<(Option<StoredCatalog>, Reconstruction)>),
 }
 
 impl Operation {

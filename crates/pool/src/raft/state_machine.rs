@@ -105,10 +105,11 @@ impl ServiceState {
                 | Operation::MarkVoters { .. }
                 | Operation::RecoverState(..)
                 | Operation::ForgetLogPositions
+                | Operation::AcceptLoss(_)
         );
         let has_lasting_effect = changes_history || operation.has_lasting_effect();
         // No leader issued the entry of a recovery, so it has no time.
-        if !matches!(operation, Operation::Recover(_) | Operation::RecoverState(..))
+        if !matches!(operation, Operation::Recover(_) | Operation::RecoverState(..) | Operation::AcceptLoss(Some(_)))
             && let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
             && (previous_leader != leader || matches!(operation, Operation::RebaseClock | Operation::BeginBranch(_)))
         {
@@ -134,6 +135,13 @@ impl ServiceState {
             Operation::MarkVoters { servers, is_lagging } => self.pool.mark_voters(&servers, is_lagging),
             Operation::RecoverState(catalog, reconstruction) => self.pool.recover_state(catalog, reconstruction),
             Operation::ForgetLogPositions => self.pool.forget_log_positions(),
+            Operation::AcceptLoss(recovery) => {
+                match recovery {
+                    Some((catalog, reconstruction)) => self.pool.recover_state(catalog, Some(reconstruction)),
+                    None => self.pool.forget_log_positions(),
+                }
+                self.pool.delete_candidates();
+            }
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
         }
         // Servers ignore a lower version, so they would never receive such a change.

@@ -124,7 +124,11 @@ impl Voter {
         let voter = voter.ok_or_else(|| Error::ConditionFailed(format!("voter {survivor} was replaced meanwhile")))?;
         let id: VoterId = rand::random();
         let membership = openraft::Membership::new(vec![[id].into()], BTreeMap::from([(id, host)]));
-        let command = Command { time: Duration::ZERO, operation: Operation::RecoverState(catalog, reconstruction) };
+        let operation = match reconstruction {
+            Some(reconstruction) => Operation::AcceptLoss(Some((catalog, reconstruction))),
+            None => Operation::RecoverState(catalog, None),
+        };
+        let command = Command { time: Duration::ZERO, operation };
         let payloads =
             [EntryPayload::Normal(command), EntryPayload::Membership(membership.map_err(convert_store_error)?)];
         tracing::warn!(term, last_log_id = ?voter.store.get_last_log_id(), "recovering the pool service from this voter");

@@ -96,6 +96,17 @@ impl PoolState {
         Ok(checkpoint)
     }
 
+    /// Fails the commits in progress. One may have verified writes that a loss discards before its promotion arrives.
+    pub(crate) fn delete_candidates(&mut self) {
+        for (&container, record) in self.get_catalog().clone().containers.iter() {
+            for snapshot in record.snapshots.iter() {
+                if let SnapshotKind::Run(RunMarker::Candidate, _) = snapshot.get_kind() {
+                    self.delete_snapshot(None, container, &snapshot.name, false).expect("the catalog lists it");
+                }
+            }
+        }
+    }
+
     pub(super) fn change_checkpoint(
         &mut self,
         caller: Caller,
