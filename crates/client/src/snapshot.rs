@@ -38,12 +38,19 @@ impl Container {
     /// Creates the snapshot that a commit of checkpoint `id` verifies, at or above the highest epoch that this client has
     /// seen. The caller must then commit in every group. That closes the epoch, and is not part of the snapshot.
     pub async fn create_candidate(&self, id: CheckpointId) -> Result<Snapshot> {
-        let (session, token, container) = (self.get_session(), draw_random_id()?, self.get_id());
-        let minimum_epoch = session.get_seen_epoch();
-        let candidate =
-            self.request_snapshot(PoolRequest::CreateCandidate { token, container, id, minimum_epoch }).await?;
-        session.observe_epoch(candidate.epoch);
-        Ok(candidate)
+        let (pool, session, container) = (self.get_pool(), self.get_session(), self.get_id());
+        loop {
+            let (cold_start_branch, minimum_epoch) = (session.get_cold_start_branch(), session.get_seen_epoch());
+            let request = PoolRequest::CreateCandidate { token: draw_random_id()?, container, id, minimum_epoch };
+            let candidate = self.request_snapshot(request).await?;
+            session.observe_epoch(candidate.epoch);
+            if candidate.epoch <= minimum_epoch || session.get_cold_start_branch() == cold_start_branch {
+                return Ok(candidate);
+            }
+            // It has the horizon, which can be an epoch at which the whole pool was stopped. Groups refuse those.
+            self.delete_snapshot(&candidate.name).await?;
+            session.observe_epoch(pool.find_highest_epoch(&pool.list_groups(), GroupRequest::GetLastEpoch).await?);
+        }
     }
 
     /// Replaces `candidate` with the complete checkpoint `id`. Fails with [`Error::NotFound`] if it has been deleted.

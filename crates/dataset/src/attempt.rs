@@ -170,6 +170,8 @@ impl Run {
             access: overlapping_access,
             creation_epoch,
             restored_version: self.get_container().get_pool().get_session().get_restored_version(),
+            cold_start_branch: self.get_container().get_pool().get_session().get_cold_start_branch(),
+            counts_only_owner: false.into(),
             writer_count: 1.into(),
             inherited_arrays,
             inherited_variables: InheritedVariables::default(),

@@ -5,7 +5,7 @@
 //! verified. The data is always in the latest state or in the candidate, and neither expires, so a pause loses nothing.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
@@ -42,8 +42,12 @@ pub(crate) struct Ownership {
     pub(crate) access: IncrementalAccess,
     /// The epoch of the attempt's first record.
     pub(crate) creation_epoch: Epoch,
-    /// That of the pool's last restore or accepted loss at the beginning.
+    /// That of the pool's last accepted loss at the beginning.
     pub(crate) restored_version: Option<CatalogVersion>,
+    /// That of the pool's last start at the beginning.
+    pub(crate) cold_start_branch: Option<u64>,
+    /// Whether the writer count was set to 1, which says nothing about the writers that attach.
+    pub(crate) counts_only_owner: AtomicBool,
     /// The least count of writers that must close, this process included, or [`UNKNOWN_WRITER_COUNT`].
     pub(crate) writer_count: AtomicU32,
     pub(crate) inherited_arrays: ArraySources,
@@ -142,8 +146,11 @@ impl Ownership {
         let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
-        self.verify_no_restoration()?;
+        self.verify_no_accepted_loss()?;
         let (closes, writer_count) = (CloseSet::from_states(&states), self.writer_count.load(Ordering::SeqCst));
+        if writer_count == UNKNOWN_WRITER_COUNT || self.counts_only_owner.load(Ordering::SeqCst) {
+            self.verify_no_cold_start()?;
+        }
         let stored = Box::pin(self.store_manifest(states)).await?;
         let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
@@ -155,7 +162,7 @@ impl Ownership {
         writers.remove_object().await?;
         let _promotion_guard = self.run.shared.promotion_lock.lock().await;
         self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT).await?;
-        self.verify_no_restoration()?;
+        self.verify_no_accepted_loss()?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
         self.run.shared.job.lock().record_commit(self, &manifest);
         Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
@@ -167,6 +174,7 @@ impl Ownership {
         {
             self.run.verify_no_takeover(self.attempt.serial).await?;
             self.verify_intact().await?;
+            self.verify_no_accepted_loss()?;
         }
         Err(error)
     }
@@ -191,13 +199,26 @@ impl Ownership {
         Some(checkpoint.load_manifest().await.ok()??.index.manifest.clone())
     }
 
-    /// A backup or an old disk has no trace of the ranks that flushed after it.
-    fn verify_no_restoration(&self) -> Result<()> {
+    /// A start of the whole pool may have been from a backup, which has no trace of the writers that finished after it.
+    /// Only a count reveals those: the coverage does not show their overwrites and attributes.
+    fn verify_no_cold_start(&self) -> Result<()> {
+        if self.run.get_container().get_pool().get_session().get_cold_start_branch() == self.cold_start_branch {
+            return Ok(());
+        }
+        Err(Error::ConditionFailed(format!(
+            "step {} cannot commit: the whole pool was restarted or restored since the attempt began; write the step \
+             again, and set writer_count to the number of all writers to survive a restart",
+            self.attempt.step
+        )))
+    }
+
+    /// An old disk has no trace of the ranks that flushed after it.
+    fn verify_no_accepted_loss(&self) -> Result<()> {
         if self.run.get_container().get_pool().get_session().get_restored_version() <= self.restored_version {
             return Ok(());
         }
         Err(Error::ConditionFailed(format!(
-            "step {} cannot commit: the pool was restored from a copy, or a loss was accepted, since the attempt began",
+            "step {} cannot commit: a loss was accepted since the attempt began",
             self.attempt.step
         )))
     }

@@ -139,7 +139,10 @@ impl CheckpointWriter {
     /// is one writer, and each [`Self::attach`] creates another. Call it once, before [`Self::export_handle`].
     pub fn set_writer_count(&self, writer_count: NonZeroU32) -> Result<()> {
         match (&self.shared.ownership, self.shared.attach_options.set(self.build_attach_options(true))) {
-            (Some(ownership), Ok(())) => ownership.writer_count.store(writer_count.get(), Ordering::SeqCst),
+            (Some(ownership), Ok(())) => {
+                ownership.writer_count.store(writer_count.get(), Ordering::SeqCst);
+                ownership.counts_only_owner.store(writer_count == NonZeroU32::MIN, Ordering::SeqCst);
+            }
             _ => {
                 return Err(Error::InvalidArgument(format!(
                     "writer_count={writer_count} is refused: only the process that began step {} can set it, once, and \

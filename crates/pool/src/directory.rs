@@ -17,13 +17,12 @@ use crate::files::{
     PROBE_FILE_NAME, convert_io_error, encode_file, get_spare_path, is_out_of_space, probe_directory, read_records,
     remove_file, replace_file, run_in_background, sync_parent,
 };
-use crate::run_marker::MARKER_FILE_NAME;
 
 const MOVE_COUNT_FILE_NAME: &str = "move-count";
 /// The files of a node, each of which can have a spare. Other entries are never read, copied or deleted. `identity` is
-/// last, because a start prefers a directory that has it.
+/// last, because a start prefers a directory that has it. Only disk format 5 wrote and read `run-marker`.
 const FILE_NAMES: &[&str] =
-    &["raft-log", "disk-probe", PROBE_FILE_NAME, MOVE_COUNT_FILE_NAME, MARKER_FILE_NAME, "identity"];
+    &["raft-log", "disk-probe", PROBE_FILE_NAME, MOVE_COUNT_FILE_NAME, "run-marker", "identity"];
 
 #[derive(Clone)]
 pub(crate) struct DirectoryLocation {
@@ -158,8 +157,7 @@ pub fn copy_node_files(source: &Path, destination: &Path) -> io::Result<()> {
     remove_node_files(destination)?;
     create_directory(destination)?;
     sync_parent(destination)?;
-    // A copied marker would mean that a backup was restored.
-    FILE_NAMES.iter().filter(|&&name| name != MARKER_FILE_NAME).try_for_each(|name| match fs::read(source.join(name)) {
+    FILE_NAMES.iter().try_for_each(|name| match fs::read(source.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         contents => replace_file(&destination.join(name), &contents?, 0).map(drop),
     })

@@ -22,7 +22,6 @@ mod node;
 mod raft;
 mod registration;
 mod relay;
-mod run_marker;
 mod speed;
 mod state;
 mod timekeeping;

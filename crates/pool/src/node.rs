@@ -20,7 +20,6 @@ use crate::directory::NodeDirectory;
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
 use crate::raft::{Voter, VoterSlot, describe_server, describe_stored_state};
 use crate::relay::{self, Relay};
-use crate::run_marker::{FileProvenance, read_provenance};
 use crate::speed::{self, SpeedMonitor};
 use crate::timekeeping::{self, Timekeeper};
 use crate::view::{Origin, Publication, Versions, View};
@@ -50,8 +49,6 @@ pub(crate) struct Node {
     pub voter: VoterSlot,
     /// That of the identity file, once this process has written it. Locked while the file is replaced.
     pub stored_origin: tokio::sync::Mutex<Option<Origin>>,
-    /// That of the files at the start of this process.
-    pub initial_provenance: FileProvenance,
     /// The last peer that announced a newer map or catalog.
     pub newer_peer: watch::Sender<(String, Versions)>,
     pub relay: Relay,
@@ -79,7 +76,6 @@ impl Node {
             timekeeper: Timekeeper::default(),
             voter: VoterSlot::default(),
             stored_origin: tokio::sync::Mutex::default(),
-            initial_provenance: read_provenance(&options.directory),
             newer_peer: watch::Sender::default(),
             relay: Relay::default(),
             map_fetches: Coalescer::default(),

@@ -16,7 +16,6 @@ use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, Registration, call_peer};
 use crate::node::Node;
 use crate::raft::follows_recovery;
-use crate::run_marker::maintain_marker;
 use crate::state::StoredCatalog;
 use crate::timekeeping::start_clock;
 use crate::view::{MapStamp, Origin, Publication, View, ViewState};
@@ -106,7 +105,6 @@ pub(crate) async fn maintain_registration(node: Arc<Node>) -> Result<()> {
     tokio::try_join!(
         store_publications(&node),
         follow_own_entry(&node, instance),
-        maintain_marker(&node),
         verify_recovered_history(&node, process_token)
     )
     .map(drop)

@@ -38,8 +38,10 @@ pub enum Error {
     /// The write was applied once or not at all. Read to find out, or repeat it.
     #[error("outcome unknown: {0}")]
     OutcomeUnknown(String),
-    /// Aggregation has dropped versions that this epoch needs. Read a snapshot or the latest state.
-    #[error("epoch {epoch} is below horizon {horizon} and no snapshot pins it; read a snapshot or the latest state")]
+    /// Aggregation or a restore has dropped versions that this epoch needs. Read a snapshot or the latest state.
+    #[error(
+        "epoch {epoch} is below horizon {horizon} and no snapshot pins it, or a restore discarded it; read a snapshot or the latest state"
+    )]
     EpochReclaimed {
         /// The requested epoch.
         epoch: Epoch,

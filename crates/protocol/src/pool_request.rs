@@ -34,8 +34,10 @@ pub struct HistoryStamp {
     pub catalog_version: CatalogVersion,
     /// Drawn at random by the leader that issued the version.
     pub branch: u64,
-    /// The version of the last backup or accepted loss from which the pool has continued.
+    /// The version of the last accepted loss.
     pub restored_version: Option<CatalogVersion>,
+    /// The branch of the whole pool's last start, which may have been from a backup.
+    pub cold_start_branch: Option<u64>,
 }
 
 /// A server to add to the pool map.

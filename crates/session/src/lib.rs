@@ -20,6 +20,7 @@ mod connections;
 mod fetches;
 mod gather;
 mod hedge;
+mod history;
 mod ids;
 #[cfg(feature = "fault-injection")]
 mod injection;

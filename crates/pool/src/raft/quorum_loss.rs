@@ -90,8 +90,11 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
             && survey.origin.catalog_entry <= Some(last_log_id)
             && survey.replica_bounds.find_missing_change(log.map_version, log.last_container).is_none()
     });
+    // Voters that have started since the survey commit further maps.
+    let surveyed_entry = surveys.iter().filter_map(|(_, survey)| survey.origin.map_entry).max();
+    let map_entry = committed.origin.map_entry.min(surveyed_entry);
     // The log's group configurations then have too few replicas, so they must be reconstructed.
-    let is_restore_incomplete = has_outdated_copies(&status.membership, committed.origin.map_entry, find_status)
+    let is_restore_incomplete = has_outdated_copies(&status.membership, map_entry, find_status)
         && !surveys.iter().any(|(_, survey)| survey.is_registered);
     if is_restore_incomplete && is_log_complete && !is_loss_accepted {
         return Err(refuse_recovery(format!(

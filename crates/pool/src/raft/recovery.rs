@@ -27,7 +27,6 @@ use super::survey::SurveyResults;
 use super::{LogId, Membership, Vote, Voter, VoterId, VoterRequest, is_quorum};
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
-use crate::run_marker::FileProvenance;
 use crate::view::Publication;
 
 /// How long a majority waits for the remaining voters before it takes them for dead.
@@ -48,8 +47,8 @@ pub(super) struct VoterStatus {
     pub is_running: bool,
     pub has_required_log: bool,
     pub has_seen_leader: bool,
-    /// Unknown once its server has registered.
-    pub provenance: FileProvenance,
+    /// Whether its process has registered, which proves that the pool has run since that process started.
+    pub is_registered: bool,
 }
 
 /// The voters that answered, this one included. `None` means that the server no longer has that voter's state.
@@ -59,8 +58,8 @@ pub(super) type Answers = BTreeMap<VoterId, Option<VoterStatus>>;
 pub(super) struct Comparison {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
-    /// Whether the pool is starting from a backup.
-    pub is_restored: bool,
+    /// Whether the whole pool may have stopped, and so may have been restored from a backup.
+    pub is_cold_start: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,19 +136,15 @@ fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publica
         || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
 }
 
-fn has_quorum_with(provenance: FileProvenance, membership: &Membership, answers: &Answers) -> bool {
-    is_quorum(membership, |id| matches!(answers.get(&id), Some(Some(status)) if status.provenance == provenance))
-}
-
-/// Returns whether most voters wait to start from copies that lack the committed `map_entry`.
+/// Returns whether most voters wait to start from logs that lack the committed `map_entry`. A quorum had that entry, so
+/// they have old disks.
 pub(super) fn has_outdated_copies<'a>(
     membership: &Membership,
     map_entry: Option<LogId>,
     find_status: impl Fn(VoterId) -> Option<&'a VoterStatus>,
 ) -> bool {
-    let is_outdated = |status: &VoterStatus| {
-        status.provenance == FileProvenance::Copied && !status.is_running && status.last_log_id < map_entry
-    };
+    let is_outdated =
+        |status: &VoterStatus| !status.is_registered && !status.is_running && status.last_log_id < map_entry;
     is_quorum(membership, |id| find_status(id).is_some_and(is_outdated))
 }
 
@@ -248,8 +243,8 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
                 *voter.wait_cause.lock() = None;
                 let vote =
                     statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });
-                let is_restored = has_quorum_with(FileProvenance::Copied, &membership, &answers);
-                return Ok(Comparison { vote, last_log_id: longest.last_log_id, is_restored });
+                let is_cold_start = !statuses().any(|status| status.is_registered);
+                return Ok(Comparison { vote, last_log_id: longest.last_log_id, is_cold_start });
             }
         };
         let missing = membership.voter_ids().filter(|id| !answers.contains_key(id));

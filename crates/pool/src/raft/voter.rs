@@ -26,7 +26,6 @@ use crate::leader::Leader;
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, encode_reply};
 use crate::node::Node;
-use crate::run_marker::FileProvenance;
 use crate::state::History;
 use crate::view::View;
 
@@ -69,8 +68,6 @@ pub(crate) struct Voter {
     pub(super) is_start_forced: AtomicBool,
     /// Why the comparison with the other voters has not ended.
     pub wait_cause: Mutex<Option<String>>,
-    /// That of the files from which it has restarted.
-    provenance: FileProvenance,
     view: Arc<View>,
     has_recent_append: AtomicBool,
     leader: Mutex<Option<Arc<Leader>>>,
@@ -157,11 +154,6 @@ impl Voter {
             has_seen_leader: AtomicBool::new(matches!(kind, StartKind::Learner)),
             is_start_forced: AtomicBool::new(matches!(kind, StartKind::Survivor)),
             wait_cause: Mutex::default(),
-            provenance: if matches!(kind, StartKind::Restart) {
-                node.initial_provenance
-            } else {
-                FileProvenance::Unknown
-            },
             view: node.view.clone(),
             has_recent_append: AtomicBool::new(false),
             leader: Mutex::default(),
@@ -215,10 +207,10 @@ impl Voter {
     }
 
     async fn run_raft(&self, node: &Arc<Node>, kind: StartKind) -> Result<()> {
-        let mut is_restored = false;
+        let mut is_cold_start = false;
         if let StartKind::Restart | StartKind::Survivor = kind {
             let comparison = recovery::compare_voters(node, self).await?;
-            is_restored = comparison.is_restored;
+            is_cold_start = comparison.is_cold_start;
             *self.required_log.lock() = comparison.last_log_id;
             self.store.rewrite_file(comparison.vote).await.map_err(convert_store_error)?;
         }
@@ -238,7 +230,7 @@ impl Voter {
             election::run_elections(node, self, raft).await
         };
         tokio::select! {
-            result = self.run_leaderships(node, raft, &machine, &health, is_restored) => result,
+            result = self.run_leaderships(node, raft, &machine, &health, is_cold_start) => result,
             result = run_elections => result,
         }
     }
@@ -250,7 +242,7 @@ impl Voter {
         raft: &Raft,
         machine: &StateMachine,
         health: &Arc<PeerHealth>,
-        is_restored: bool,
+        is_cold_start: bool,
     ) -> Result<()> {
         let mut metrics = raft.server_metrics();
         let mut wait_for_change = async |current: Option<Vote>| loop {
@@ -271,8 +263,8 @@ impl Voter {
                     self.has_seen_leader.store(true, Ordering::Relaxed);
                     let leadership = (vote.leader_id.term, self.id);
                     let clock = node.timekeeper.clock.clone();
-                    // A registration follows the first branch after the restoration.
-                    let branch = History::draw_branch_id(is_restored && node.view.get_instance().is_none());
+                    // A registration follows the first branch after a cold start.
+                    let branch = History::draw_branch_id(is_cold_start && node.view.get_instance().is_none());
                     let (leader, changes) =
                         Leader::new(leadership, branch, raft.clone(), machine.clone(), health.clone(), clock);
                     *self.leader.lock() = Some(leader.clone());
@@ -323,7 +315,7 @@ impl Voter {
             is_running: self.raft.get().is_some(),
             has_required_log: self.has_required_log(),
             has_seen_leader: self.has_seen_leader.load(Ordering::Relaxed),
-            provenance: if self.view.get_instance().is_none() { self.provenance } else { FileProvenance::Unknown },
+            is_registered: self.view.get_instance().is_some(),
         }
     }
 

@@ -16,10 +16,10 @@ const CONTAINER_SKIP_DIVISOR: u32 = 1024;
 pub(crate) type BranchId = u64;
 /// Stands for the branch of versions that cannot be verified, such as those of disk format 4.
 pub(crate) const UNKNOWN_BRANCH: BranchId = 0;
-/// Set in the id of a branch that begins on copies of the voters' files.
-const RESTORED_BRANCH_FLAG: BranchId = 1 << 63;
-/// The id of a branch without changes that marks an accepted loss, which clients treat as a restore. No leader draws it.
-pub(super) const ACCEPTED_LOSS_BRANCH: BranchId = RESTORED_BRANCH_FLAG | UNKNOWN_BRANCH;
+/// Set in the id of the first branch after a stop of the whole pool, whose disks may have been restored meanwhile.
+const COLD_START_FLAG: BranchId = 1 << 63;
+/// The id of a branch without changes that marks an accepted loss. No leader draws it.
+pub(super) const ACCEPTED_LOSS_BRANCH: BranchId = COLD_START_FLAG | UNKNOWN_BRANCH;
 
 /// The changes of one leader. The other fields are the state before the first of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,9 +40,8 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn draw_branch_id(is_restored: bool) -> BranchId {
-        rand::random_range(UNKNOWN_BRANCH + 1..RESTORED_BRANCH_FLAG)
-            | if is_restored { RESTORED_BRANCH_FLAG } else { 0 }
+    pub fn draw_branch_id(is_cold_start: bool) -> BranchId {
+        rand::random_range(UNKNOWN_BRANCH + 1..COLD_START_FLAG) | if is_cold_start { COLD_START_FLAG } else { 0 }
     }
 
     /// Returns a history that can verify only maps, given a result of [`Self::list_ancestors`].
@@ -105,7 +104,8 @@ impl History {
             _ => Ok(HistoryStamp {
                 catalog_version: CatalogVersion(base_catalog_version.0.saturating_add(1)),
                 branch,
-                restored_version: self.find_restored_version(),
+                restored_version: self.find_loss_version(),
+                cold_start_branch: self.find_cold_start_branch(),
             }),
         }
     }
@@ -115,8 +115,8 @@ impl History {
         Some(self.branches.iter().rfind(|branch| branch.id == ACCEPTED_LOSS_BRANCH)?.base_catalog_version)
     }
 
-    fn find_restored_version(&self) -> Option<CatalogVersion> {
-        Some(self.branches.iter().rfind(|branch| branch.id & RESTORED_BRANCH_FLAG != 0)?.base_catalog_version)
+    fn find_cold_start_branch(&self) -> Option<BranchId> {
+        self.find_branch(|branch| branch.id & COLD_START_FLAG != 0)
     }
 
     /// Returns the part that verifies and continues the history of a holder of these versions.
