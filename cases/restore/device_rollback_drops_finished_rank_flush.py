@@ -1,6 +1,6 @@
 """Like `restored_pool_drops_finished_rank_flush`, for a rollback of block devices, which keeps the files' creation times.
 
-Hard links to the run markers have the same effect. Promises: FM11, CK1. Kind: a restored pool.
+Hard links to the run markers of 0.5.0 have the same effect. Promises: FM11, CK1. Kind: a restored pool.
 """
 
 import restored_pool_drops_finished_rank_flush

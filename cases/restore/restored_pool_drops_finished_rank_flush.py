@@ -1,7 +1,8 @@
 """An attempt must fail if a restore of the pool has lost the flush of a rank that has exited.
 
 The process that commits sends no request between the copy and the restore.
-Promises: FM11 (lost data is an error, never a fill value), CK1. Kind: a restored pool. CASE_CONTROL=1 only restarts the pool.
+Promises: FM11 (lost data is an error, never a fill value), CK1. Kind: a restored pool.
+CASE_CONTROL=1 only restarts the pool, and sets the writer count with which an attempt survives that.
 """
 
 import pickle
@@ -18,7 +19,7 @@ with pickle.loads(bytes.fromhex(sys.argv[1])) as rank:
 
 
 def check_behaviour(pool, keeps_run_markers=False):
-    attempt = pool.open_run().begin_checkpoint(1)
+    attempt = pool.open_run().begin_checkpoint(1, writer_count=2 if IS_CONTROL else None)
     attempt.define("field", (2, 1024), "u8", fill_value=0)
     handle = pickle.dumps(attempt)
     attempt.flush()

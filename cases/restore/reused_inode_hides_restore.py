@@ -1,6 +1,6 @@
 """On ext4 without creation times, an attempt must fail if a restore has lost a finished rank's flush.
 
-The run marker then stores its inode number. Each start frees the previous marker's inode, so the number alternates
+The run marker of 0.5.0 then stores its inode number. Each start frees the previous marker's inode, so the number alternates
 between two values, and a marker that is restored in place after an even count of starts matches.
 Promises: FM11, CK1. Kind: an inode number taken as a unique identity. CASE_CONTROL=1 uses inodes of 256 bytes.
 """
