@@ -174,7 +174,11 @@ async fn no_promotion_spans_an_accepted_loss() {
     let open_container = async || Pool::connect(&cluster.get_pool_path()).await?.open_container("storm").await;
     for (serial, is_quorum_lost) in [(1, false), (2, true)] {
         let id = CheckpointId { serial, step: 1 };
-        let candidate = open_container().await.unwrap().create_candidate(id).await.unwrap();
+        let container = open_container().await.unwrap();
+        // Every group then has the candidate's epoch, so none refuses the promotion.
+        container.create_snapshot("close").await.unwrap();
+        container.delete_snapshot("close").await.unwrap();
+        let candidate = container.create_candidate(id).await.unwrap();
         if is_quorum_lost {
             cluster.kill_servers([3, 4]).unwrap();
             write_array(&cluster, 1).await;

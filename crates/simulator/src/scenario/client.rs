@@ -115,10 +115,23 @@ impl Client {
                 // An epoch that another group issued is usually not closed here, and an older one may be reclaimed.
                 let age = self.world.draw_duration(0..2000) * self.world.draw_number(0..2);
                 let epoch = Epoch(session.get_seen_epoch().0.saturating_sub(Epoch::from_unix_time(age).0));
-                self.read_groups(&groups, Some(epoch.max(self.items.get_creation_epoch()))).await
+                let is_computed = !age.is_zero() && epoch > self.items.get_creation_epoch();
+                match self.read_groups(&groups, Some(epoch.max(self.items.get_creation_epoch()))).await {
+                    // No server has issued it, so it can be in a restart gap of every group, like a discarded one.
+                    Err(Error::EpochReclaimed { .. }) if is_computed && self.has_restart_per_group() => {
+                        self.world.count_event("error: computed epoch refused after a restart");
+                        Ok(())
+                    }
+                    result => result,
+                }
             }
             _ => self.read_groups(&groups, None).await,
         }
+    }
+
+    fn has_restart_per_group(&self) -> bool {
+        let cluster = self.world.get_cluster();
+        cluster.counters.get("log of a restarted replica adopted") >= Some(&(cluster.list_groups().len() as u64))
     }
 
     fn draw_regions(&self, groups: &[GroupId]) -> Vec<Region> {
