@@ -77,6 +77,7 @@ current ones.
 - [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.
 - [pool-time](pool-time.md): one time for epochs and lifetimes that no single clock or client can move.
 - [pool-service-recovery](pool-service-recovery.md): recovering the pool service without a quorum.
+- [restore](restore.md): safety after a restore, without detecting it.
 - [exclusion-check](exclusion-check.md): checking `pool exclude` against the redundancy that the data has.
 - [credential-scope](credential-scope.md): snapshot kinds, catalog shares, commit id scoping and handshake binding.
 - [shared-pool-administration](shared-pool-administration.md): audit records, the credential register and checkpoint sizes.

@@ -47,7 +47,7 @@ pub(crate) struct Shared {
 }
 
 impl Session {
-    /// Returns a value that has increased by the first reply of a pool that was restored from a backup.
+    /// Returns a value that has increased by the first reply after an accepted loss.
     pub fn get_restored_version(&self) -> Option<CatalogVersion> {
         self.shared.control_connector.get_history_stamp()?.restored_version
     }

@@ -27,11 +27,12 @@ It also refuses to close such an epoch. A third tester had shown that a commit o
 **Cost and limits.** Open attempts also fail if nothing was lost, and a group that waited for another reason also stores a range. The
 latest epoch of an idle group can be in another's range until the next snapshot, as it can be below a horizon. Reads of the latest state restart then.
 
-**Open.** After a restore, a read at an explicit epoch from after the backup returns the backup's values: a group cannot tell a restore
-from a restart. The same holds for old disks that lack only unreported writes (`old_disks_lack_unreported_write`). A commit whose last
-request is repeated across the command is not verified. A reader that has verified its snapshot reads such old disks even after the deletion.
+**Since 0.6.0** the command deletes all commit candidates (`no_promotion_spans_an_accepted_loss`), groups refuse the epochs that a
+[restore](../../restore.md) discarded, and a snapshot whose proposed epoch is refused starts again.
+
+**Open.** A read at an explicit epoch returns older values from old disks that lack only unreported writes (`old_disks_lack_unreported_write`).
+A reader that has verified its snapshot reads such old disks even after the deletion.
 A group cannot tell whether it lost writes, so it also refuses intact epochs (`lossless_recovery_refuses_history`).
-A snapshot that begins before all groups serve can propose such an epoch, and then fails; `take_snapshot` does not repeat that step.
 
 **Tests.** `an_accepted_loss_advances_the_restored_version_once`, `an_accepted_loss_makes_only_the_lost_epochs_unreadable`, and the cases
 `accepted_loss_reaches_connected_clients`, `accepted_loss_open_attempt_commits_holes`, `accepted_loss_open_reader_mixes_steps`,

@@ -12,5 +12,6 @@ rank's flushed puts.
 **Cost and limits.** One failed file creation per second on a full file system. If the file systems stay full from a start until the
 backup, a restore is still undetected if it overwrites the files in place, or if that start followed another restore.
 
-**Tests.** `a_failed_write_keeps_only_an_original_marker_and_is_repeated`, and the case `missing_run_marker_hides_restore`.
-The case `full_disks_hide_restore`, in which the start follows another restore, is expected to fail.
+**Since 0.6.0** [no marker exists](../../restore.md).
+
+**Tests.** The cases `missing_run_marker_hides_restore` and `full_disks_hide_restore`.
