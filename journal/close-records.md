@@ -22,3 +22,15 @@ count must write everything. A Python put outside a block closes without an id, 
 
 **Cost.** A close adds one value to the batch of its rank's last flush record, and no request. The commit reads it with the flush records.
 Without a count, fingerprints prove an exact tiling at no cost. Only overlapping puts need their union.
+
+One run had 40,000 handles in one process, 5 servers, the dev profile and three cores of a busy host. With a writer count, the whole
+commit took 0.53 CPU s. `check_coverage` in a new process then computed the unions that a commit without a count needs:
+
+| variable | CPU time | added peak memory |
+|---|---|---|
+| 40,000 boxes that tile it | 0.04 ms | none |
+| 40,000 boxes with halos | 0.19 s | 41 MiB |
+| 10 million scattered points, 1% of them shared | 6.3 s | 453 MiB |
+
+One rank's 40 million overlapping points take 689 MiB in the owner without a count, and 41 MiB with one
+(`uncounted_commit_loads_overlapping_points`). A bitmap that is filled stream by stream could bound that; it was not tried.

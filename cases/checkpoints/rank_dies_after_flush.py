@@ -93,7 +93,7 @@ int main(int argument_count, char **arguments) {
 
 def check_behaviour(pool):
     result = run_process(compile_c_program(SOURCE), "owner", "finish" if IS_CONTROL else "die", check=True)
-    expected_statuses = ["0", "0", "0" if IS_CONTROL else str(signal.SIGKILL.value)]
+    expected_statuses = ["0", "0", "0", "0" if IS_CONTROL else str(signal.SIGKILL.value)]
     assert_equal(result.stdout.split(), expected_statuses, "statuses of the ranks")
     run = pool.open_run()
     steps = list_complete_steps(run)

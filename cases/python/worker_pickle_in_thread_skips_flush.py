@@ -39,7 +39,7 @@ def check_behaviour(pool):
     for step, name, put_count in [(1, "field", PUT_COUNT), (2, "worker_field", 1)]:
         with (
             assert_success(f"step {step}"),
-            run.begin_checkpoint(step, writer_count=3) as checkpoint,
+            run.begin_checkpoint(step, writer_count=2) as checkpoint,
             create_executor() as executor,
         ):
             checkpoint.define("field", 4, "i8", incremental=True)
