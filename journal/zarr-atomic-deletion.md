@@ -43,6 +43,25 @@ before chunks, so an array that still opens has all its chunks.
 
 In a `ZarrStore`, a read and a direct `set` also involve the groups of the markers. A writable open makes one listing.
 
+Milliseconds, from alternating runs of 6 servers and the client on 3 cores of a heavily loaded host, with tmpfs and the dev profile. Two of the three runs of 0.5.0
+gave no result within the benchmark's 100 s. Runs of one build differed by up to a factor of 2.
+
+| call | `ZarrStore`, 0.5.0 | now | URL, 0.5.0 | now |
+|---|---|---|---|---|
+| delete 5 chunks | 45 | 38-56 | 149 | 58-111 |
+| delete 4,000 chunks | 200 | 144-184 | 617 | 681-896 |
+| delete 500 chunks in 500 directories | 62 | 53-82 | 26,518 | 4,170-4,808 |
+| assign 4 chunks | 33 | 23-34 | 110 | 76-90 |
+| assign 4,000 chunks | 6,215 | 5,941-7,480 | 20,388 | 16,473-20,731 |
+| assign 32 chunks of 4 MiB | 1,142 | 842-1,046 | 925 | 806-1,142 |
+| direct `set` of 1 byte | 1.2 | 4.6-6.3 | 8.4 | 7.6-9.2 |
+| read 1 chunk | 1.4 | 3.4-4.8 | 4.3 | 6.2-8.8 |
+| read 4,000 chunks | 3,366 | 4,193-5,035 | 11,063 | 9,071-13,721 |
+| read 32 chunks of 4 MiB | 454 | 422-574 | 361 | 272-420 |
+
+Three runs of a release build of 0.5.0 agree on the large differences: 11 to 18 s for the 500 directories at a URL, and 0.7 to 0.9 ms for a direct `set`.
+Omitting the markers from chunk reads would avoid their cost, but an open handle would then read part of a deleted array.
+
 ## Tests
 
 `test_zarr_deletion.py`, and the cases `zarr_url_deletion_in_full_pool` and `zarr_paused_deletion_frees_restored_array`.
