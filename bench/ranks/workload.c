@@ -147,6 +147,8 @@ void select_workload(workload selected) {
     scattered_boundaries = compute_uneven_boundaries(job.rank_count * EXTENT_COUNT_MAX, SCATTERED_LENGTH_RATIO);
 }
 
+int64_t get_rank_count(void) { return job.rank_count; }
+
 piece compute_piece(int64_t variable, int64_t rank) {
     piece part = decompose_variable(variable, rank);
     for (int extent = 0; extent < part.extent_count; extent++) part.element_count += part.count[extent];

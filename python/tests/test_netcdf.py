@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tracemalloc
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -134,8 +135,14 @@ def test_large_classic_file_streams(run: epochstore.Run, tmp_path: Path, monkeyp
     import_netcdf(tmp_path / "input.nc", run, worker_count=3)
     export_netcdf(run.open_checkpoint(), tmp_path / "parallel.nc", worker_count=3)
     assert (tmp_path / "parallel.nc").read_bytes() == (tmp_path / "input.nc").read_bytes()
+
+    def call_as_worker(_worker: Worker, function: Callable[..., object], *arguments: object) -> object:
+        with monkeypatch.context() as patch:
+            patch.setattr("epochstore._process._state.writer_id", 0)
+            return function(*arguments)
+
     # tracemalloc sees only this process.
-    monkeypatch.setattr(Worker, "call_function", lambda _, function, *arguments: function(*arguments))
+    monkeypatch.setattr(Worker, "call_function", call_as_worker)
     tracemalloc.start()
     import_netcdf(tmp_path / "input.nc", run, worker_count=1)
     export_netcdf(run.open_checkpoint(), tmp_path / "output.nc", worker_count=1)
