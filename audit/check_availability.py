@@ -79,8 +79,6 @@ def _is_expected_attempt_refusal(call: Call, model: CheckpointModel) -> bool:
     attempt_id, error = call.arguments["id"], call.error
     if error == "AlreadyExistsError":
         return model.has_conflict(attempt_id)
-    if error == "InvalidArgumentError":
-        return call.arguments.get("name") == INCREMENTAL_VARIABLE and model.may_have_other_default_base(attempt_id)
     if call.kind == "commit" and error == "ConditionFailedError":
         return (
             model.has_unflushed_puts(attempt_id)
@@ -89,6 +87,10 @@ def _is_expected_attempt_refusal(call: Call, model: CheckpointModel) -> bool:
             or model.may_be_ended(call)
             or model.may_be_superseded(call)
             or any(model.evaluate_coverage_rule(call))
+            or (
+                INCREMENTAL_VARIABLE in model.list_variable_names(attempt_id)
+                and model.may_have_unknown_base(attempt_id)
+            )
         )
     if error == "NotFoundError":
         is_lookup = call.kind in ("open_variable", "delete_attempt")

@@ -67,7 +67,10 @@ def _run_job(client: Client, attempt_indexes: Iterator[int]) -> None:
         rank_count = 2 if is_large else generator.randint(2, 5)
         with log.record_call("begin", step=step, base_id=base_id, is_explicit=is_explicit) as result:
             writer = run.begin_checkpoint(
-                step, base_id=base_id if base_id and is_explicit else None, writer_count=1 + rank_count
+                step,
+                base_id=base_id if base_id and is_explicit else None,
+                no_base=is_explicit and not base_id,
+                writer_count=1 + rank_count,
             )
             result["id"] = attempt_id = _find_attempt_id(run, step)
         if not _write_attempt(

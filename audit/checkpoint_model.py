@@ -120,10 +120,12 @@ class CheckpointModel:
         is_deleted = any(other is not call and other.start_time < call.end_time for other in deletions)
         return is_deleted or self.may_be_rolled_back(self.begins[attempt_id].start_time, call.end_time)
 
-    def may_have_other_default_base(self, attempt_id: int) -> bool:
-        """Return whether the default base may differ from the checkpoint that the job continues from."""
+    def may_have_unknown_base(self, attempt_id: int) -> bool:
+        """Return whether the attempt names no base, and starts again or may skip a newer checkpoint."""
         begin = self.begins[attempt_id]
-        return not begin.arguments["is_explicit"] and any(
+        if begin.arguments["is_explicit"]:
+            return False
+        return not begin.arguments["base_id"] or any(
             key > begin.arguments["base_id"]
             and self.get_step(key) < begin.arguments["step"]
             and self.may_be_complete(key, begin.end_time)

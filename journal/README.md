@@ -118,6 +118,7 @@ current ones.
 - [python-binding](python-binding.md): indexing, `fork`, xarray, Zarr and NetCDF.
 - [local-cluster-and-cli](local-cluster-and-cli.md): process identity, start time, `put` and `get`.
 - [commit-and-retention-rules](commit-and-retention-rules.md): what fails a commit, what retention deletes, and the base of incremental variables.
+- [job-position](job-position.md): the default base of incremental variables, and a job's state machine.
 - [non-blocking-gets](non-blocking-gets.md): their design, a rank's idle memory, and Fortran and Python against C.
 - [fortran-array-arguments](fortran-array-arguments.md): which dummy arguments gfortran passes correctly.
 - [python-conversions-and-signals](python-conversions-and-signals.md): checked conversions and their cost, and calls from signal handlers.

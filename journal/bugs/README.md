@@ -69,10 +69,10 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [deleted-base-after-restart](incremental/deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
 - [deleted-base-without-restart-base](incremental/deleted-base-without-restart-base.md): A job skipped a deleted base after an aborted or ambiguous first attempt.
 - [deleted-new-incremental-array-loses-puts](incremental/deleted-new-incremental-array-loses-puts.md): The deletion of a new incremental array lost puts.
-- [deleted-possible-base-refuses-repeated-step](incremental/deleted-possible-base-refuses-repeated-step.md): A repeated step is refused because of a deleted possible base (open).
+- [deleted-possible-base-refuses-repeated-step](incremental/deleted-possible-base-refuses-repeated-step.md): A repeated step is refused because of a deleted possible base.
 - [deleted-restart-checkpoint](incremental/deleted-restart-checkpoint.md): A checkpoint did not record that its base had been deleted.
 - [deleted-successor-as-parent](incremental/deleted-successor-as-parent.md): A deleted successor was recorded as a checkpoint's parent.
-- [deleted-unknown-commit-is-skipped](incremental/deleted-unknown-commit-is-skipped.md): A job skips a deleted checkpoint whose commit had an unknown outcome (open).
+- [deleted-unknown-commit-is-skipped](incremental/deleted-unknown-commit-is-skipped.md): A job skips a deleted checkpoint whose commit had an unknown outcome.
 - [first-attempt-skips-deleted-base](incremental/first-attempt-skips-deleted-base.md): A new job that repeated the oldest retained step committed zeros.
 - [incomplete-history](incremental/incomplete-history.md): An incremental variable restarted as zeros.
 - [incremental-operation-size](incremental/incremental-operation-size.md): Operations on incremental variables exceeded a request's limits.
@@ -80,10 +80,10 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [missing-parent-refuses-base](incremental/missing-parent-refuses-base.md): Going back was refused although nothing was deleted.
 - [named-branch-keeps-old-ancestors](incremental/named-branch-keeps-old-ancestors.md): A job kept its ancestors after it named a base on another branch.
 - [possible-base-counts-as-ancestor](incremental/possible-base-counts-as-ancestor.md): One of several possible bases counted as an ancestor.
-- [possible-base-hides-plain-variable](incremental/possible-base-hides-plain-variable.md): A repeated step ignores a possible base's non-incremental variable (open).
+- [possible-base-hides-plain-variable](incremental/possible-base-hides-plain-variable.md): A repeated step ignores a possible base's non-incremental variable.
 - [repeated-step-continues-other-branch](incremental/repeated-step-continues-other-branch.md): A repeated step continued from an abandoned branch.
 - [rollback-leaks-incremental-arrays](incremental/rollback-leaks-incremental-arrays.md): A restored incremental array outlives its checkpoints (open).
-- [unknown-commit-after-restart-is-refused](incremental/unknown-commit-after-restart-is-refused.md): A restarted job cannot continue from a first commit with an unknown outcome (open).
+- [unknown-commit-after-restart-is-refused](incremental/unknown-commit-after-restart-is-refused.md): A restarted job cannot continue from a first commit with an unknown outcome.
 - [unknown-commit-refuses-next-step](incremental/unknown-commit-refuses-next-step.md): The step after a commit with an unknown outcome was refused.
 - [upgraded-run-refuses-first-step](incremental/upgraded-run-refuses-first-step.md): A run that 0.4.0 began could not repeat its first step.
 - [upgraded-run-skips-deleted-base](incremental/upgraded-run-skips-deleted-base.md): A new job skipped a deleted base in a run that 0.4.0 began.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from epochstore._arguments import build_selector, check_integer, check_step
 from epochstore.container import Container
+from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Checkpoint
 from epochstore.writer import CheckpointInfo, CheckpointWriter
 
@@ -16,12 +17,22 @@ class Run(Container):
     """
 
     def begin_checkpoint(
-        self, step: int, *, base_step: int | None = None, base_id: int | None = None, writer_count: int | None = None
+        self,
+        step: int,
+        *,
+        base_step: int | None = None,
+        base_id: int | None = None,
+        no_base: bool = False,
+        writer_count: int | None = None,
     ) -> CheckpointWriter:
         """Begin a checkpoint. Call it in one process, and pickle the result to the others.
 
         Each `Run` object is one job. Its first checkpoint takes the run over: unfinished attempts of earlier jobs are
-        reclaimed, and their writes raise `FencedError`. Incremental variables continue from the base checkpoint.
+        reclaimed, and their writes raise `FencedError`.
+
+        Incremental variables continue from the base that `base_step` or `base_id` names, or from none with `no_base`.
+        The default is the job's position: the checkpoint that it last opened, committed or began from, and at first the
+        run's latest. Name the base when going back, or after opening several checkpoints.
 
         With `writer_count`, the commit fails unless that many processes have finished: this one, and each other one
         that has left a `with` block of its copy or called `close`. Without it, an attempt that is pickled, or is open
@@ -30,7 +41,9 @@ class Run(Container):
         step = check_step(step)
         if writer_count is not None:
             writer_count = check_integer("writer_count", writer_count, 1, 2**32 - 1)
-        native = self._get_native().begin_checkpoint(step, build_selector(base_step, base_id))
+        if no_base and (base_step is not None or base_id is not None):
+            raise InvalidArgumentError(f"no_base=True excludes {base_step=} and {base_id=}")
+        native = self._get_native().begin_checkpoint(step, None if no_base else build_selector(base_step, base_id))
         if writer_count is not None:
             native.set_writer_count(writer_count)
         return CheckpointWriter(self.pool, step, native)

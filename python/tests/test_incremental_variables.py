@@ -11,9 +11,14 @@ import pytest
 import epochstore
 
 
-def write_element(run: epochstore.Run, step: int, base_step: int | None = None) -> None:
-    with run.begin_checkpoint(step, base_step=base_step) as checkpoint:
+def write_element(run: epochstore.Run, step: int, base_step: int | None = None, no_base: bool = False) -> None:
+    with run.begin_checkpoint(step, base_step=base_step, no_base=no_base) as checkpoint:
         checkpoint.define("total", 6, "i4", incremental=True)[step] = step
+
+
+def assert_unknown_base(run: epochstore.Run, step: int) -> None:
+    with pytest.raises(epochstore.ConditionFailedError, match=r"its base is unknown.*base_step.*no_base"):
+        write_element(run, step)
 
 
 def test_restarted_job_cannot_repeat_a_step_whose_base_was_deleted(run: epochstore.Run) -> None:
@@ -22,8 +27,7 @@ def test_restarted_job_cannot_repeat_a_step_whose_base_was_deleted(run: epochsto
         write_element(run, step)
     restarted = run.pool.container(run.name)
     write_element(restarted, 5)
-    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
-        write_element(restarted, 3)
+    assert_unknown_base(restarted, 3)
 
 
 def restart_after_deletions(run: epochstore.Run, deleted_steps: list[int]) -> epochstore.Run:
@@ -40,8 +44,7 @@ def restart_after_deletions(run: epochstore.Run, deleted_steps: list[int]) -> ep
 @pytest.mark.parametrize("deleted_steps", [[2], [1, 2], [2, 3], [1, 2, 3, 4]])
 def test_restarted_job_cannot_skip_an_explicitly_deleted_base(run: epochstore.Run, deleted_steps: list[int]) -> None:
     restarted = restart_after_deletions(run, deleted_steps)
-    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
-        write_element(restarted, 3)
+    assert_unknown_base(restarted, 3)
 
 
 @pytest.mark.parametrize(("deleted_steps", "step"), [([], 1), ([], 2), ([1], 3), ([1, 2], 0), ([1, 2, 3, 4], 1)])
@@ -49,24 +52,28 @@ def test_restarted_job_repeats_the_first_step_or_one_with_a_base(
     run: epochstore.Run, deleted_steps: list[int], step: int
 ) -> None:
     run.set_retention(5)
-    write_element(restart_after_deletions(run, deleted_steps), step)
+    restarted = restart_after_deletions(run, deleted_steps)
+    assert_unknown_base(restarted, step)
+    write_element(restarted, step, base_step=step - 1 if step > 1 else None, no_base=step <= 1)
     assert run.open_checkpoint(step)["total"][:].tolist() == [*range(step + 1)] + [0] * (5 - step)
 
 
 def assert_step_needs_base(run: epochstore.Run, step: int, is_deleted: bool) -> None:
-    """Commit step 5 in a new job, and repeat `step`, which must fail exactly if its base is deleted."""
+    """Commit step 5 in a new job, and repeat `step`, which needs a named base that exists."""
     restarted = run.pool.container(run.name)
     write_element(restarted, 5)
     if is_deleted:
         run.delete_checkpoint(step - 1)
-    with pytest.raises(epochstore.InvalidArgumentError, match="base") if is_deleted else contextlib.nullcontext():
-        write_element(restarted, step)
+    assert_unknown_base(restarted, step)
+    with pytest.raises(epochstore.NotFoundError) if is_deleted else contextlib.nullcontext():
+        write_element(restarted, step, base_step=step - 1)
+        assert run.open_checkpoint(step)["total"][:].tolist() == [step * (index == step) for index in range(6)]
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize("step", [2, 3, 4])
 @pytest.mark.parametrize("commit_order", list(itertools.permutations([2, 3, 4])))
-def test_base_is_found_behind_overlapping_attempts(
+def test_base_must_be_named_behind_overlapping_attempts(
     run: epochstore.Run, commit_order: tuple[int, ...], step: int, is_deleted: bool
 ) -> None:
     run.begin_checkpoint(1).commit()
@@ -77,12 +84,15 @@ def test_base_is_found_behind_overlapping_attempts(
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_base_is_found_behind_an_uncertain_base(run: epochstore.Run, is_deleted: bool) -> None:
+def test_base_must_be_named_behind_an_uncertain_base(run: epochstore.Run, is_deleted: bool) -> None:
     for step in (1, 2):
         run.begin_checkpoint(step).commit()
     for step in (1, 2):
         run.open_checkpoint(step).close()
     run.begin_checkpoint(3).commit()
+    with pytest.raises(epochstore.ConditionFailedError, match="had an unknown base"):
+        write_element(run, 5)
+    run.begin_checkpoint(3, base_step=2).commit()
     assert_step_needs_base(run, 3, is_deleted)
 
 
@@ -93,8 +103,7 @@ def test_deleted_base_between_two_named_bases_is_detected(run: epochstore.Run) -
     restarted = run.pool.container(run.name)
     write_element(restarted, 4, base_step=1)
     write_element(restarted, 5, base_step=3)
-    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
-        write_element(restarted, 3)
+    assert_unknown_base(restarted, 3)
 
 
 @pytest.mark.parametrize("is_opened", [True, False])
@@ -108,7 +117,7 @@ def test_successor_records_the_deletion_of_the_restart_checkpoint(run: epochstor
     run.delete_checkpoint(1)
     restarted.begin_checkpoint(2).commit()
     restarted = run.pool.container(run.name)
-    with pytest.raises(epochstore.Error, match="step 1, from which it may continue"):
+    with pytest.raises(epochstore.Error, match="step 2, from which it may continue, had an unknown base"):
         write_element(restarted, 3, base_step=2)
     with restarted.begin_checkpoint(3) as checkpoint:
         checkpoint.define("total", 6, "i4", incremental=True)[:] = 3
@@ -121,8 +130,7 @@ def test_lower_step_after_the_deletion_of_the_opened_checkpoint_needs_every_elem
     restarted = run.pool.container(run.name)
     restarted.open_checkpoint().close()
     run.delete_checkpoint(5)
-    with pytest.raises(epochstore.ConditionFailedError, match="step 5, from which it may continue"):
-        write_element(restarted, 0)
+    assert_unknown_base(restarted, 0)
     with restarted.begin_checkpoint(0) as checkpoint:
         checkpoint.define("total", 6, "i4", incremental=True)[:] = 0
 
@@ -143,12 +151,15 @@ def test_new_job_cannot_skip_the_deleted_restart_checkpoint_of_an_earlier_job(ru
     assert run.open_checkpoint(3)["total"][:].tolist() == [2, 2, 2, 3, 2, 2]
 
 
-def test_new_variable_may_follow_the_deletion_of_an_opened_ancestor(run: epochstore.Run) -> None:
+def test_new_variable_needs_a_known_base_after_the_deletion_of_an_opened_ancestor(run: epochstore.Run) -> None:
     for step in (1, 2):
         run.begin_checkpoint(step).commit()
     run.open_checkpoint(1).close()
     run.delete_checkpoint(1)
     run.begin_checkpoint(3).commit()
+    with pytest.raises(epochstore.ConditionFailedError, match="had an unknown base"):
+        write_element(run, 4, base_step=3)
+    run.begin_checkpoint(3, base_step=2).commit()
     write_element(run, 4, base_step=3)
 
 
@@ -158,8 +169,7 @@ def test_repeated_attempt_is_refused_after_the_deletion_of_its_base(run: epochst
     restarted = run.pool.container(run.name)
     restarted.begin_checkpoint(3).abort()
     run.delete_checkpoint(2)
-    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
-        write_element(restarted, 3)
+    assert_unknown_base(restarted, 3)
 
 
 @pytest.mark.parametrize("deleted_steps", [[4], [1, 2, 4], [1, 2, 3, 4]])
@@ -170,11 +180,10 @@ def test_first_step_needs_no_base_after_an_aborted_restart(run: epochstore.Run, 
     restarted.begin_checkpoint(5).abort()
     for step in deleted_steps:
         run.delete_checkpoint(step)
-    if 1 in deleted_steps:
-        with pytest.raises((epochstore.InvalidArgumentError, epochstore.ConditionFailedError), match="continue"):
-            write_element(restarted, 2)
+    for step in (2, 1):
+        assert_unknown_base(restarted, step)
     for step in (1, 2):
-        write_element(restarted, step)
+        write_element(restarted, step, no_base=step == 1)
     assert run.open_checkpoint(2)["total"][:].tolist() == [0, 1, 2, 0, 0, 0]
 
 
@@ -186,10 +195,10 @@ def test_checkpoint_that_a_named_base_bypassed_is_no_default_base(
         if step == restart_step:
             run = run.pool.container(run.name)
         write_element(run, step, base_step=1 if step == 3 else None)
-    with pytest.raises(epochstore.InvalidArgumentError, match="base"):
-        write_element(run, 3)
-    for step in (2, 3):
-        write_element(run, step)
+    assert_unknown_base(run, 3)
+    assert_unknown_base(run, 2)
+    write_element(run, 2, base_step=1)
+    write_element(run, 3)
     assert run.open_checkpoint(3)["total"][:].tolist() == [0, 1, 2, 3, 0, 0]
 
 
@@ -198,7 +207,8 @@ def test_deleted_step_that_a_named_base_bypassed_is_no_ancestor(run: epochstore.
         write_element(run, step)
     run.delete_checkpoint(2)
     write_element(run, 4, base_step=1)
-    write_element(run, 3)
+    assert_unknown_base(run, 3)
+    write_element(run, 3, base_step=1)
     assert run.open_checkpoint(3)["total"][:].tolist() == [0, 1, 0, 3, 0, 0]
 
 
@@ -232,3 +242,15 @@ def test_restart_inherits_no_array_that_the_manifest_lacks(run: epochstore.Run) 
         run.open_array("incremental/total", create=True).write(0, b"foreign")
     write_element(run.pool.container(run.name), 2)
     assert run.open_checkpoint(2)["total"][:].tolist() == [0, 0, 2, 0, 0, 0]
+
+
+def test_reading_through_another_run_keeps_the_position(run: epochstore.Run) -> None:
+    for step in (1, 2, 3):
+        write_element(run, step)
+        run.pool.container(run.name).open_checkpoint(1).close()
+    assert run.open_checkpoint(3)["total"][:].tolist() == [0, 1, 2, 3, 0, 0]
+
+
+def test_no_base_excludes_a_named_one(run: epochstore.Run) -> None:
+    with pytest.raises(epochstore.InvalidArgumentError, match="no_base=True excludes base_step=1"):
+        write_element(run, 2, base_step=1, no_base=True)

@@ -22,7 +22,7 @@ use crate::replacement::get_target_name;
 use crate::support::{reject_reply, report_unknown_outcome, run_requests, validate_name};
 use crate::values::{build_put_operation, list_akeys, read_values, validate_key};
 use crate::view::{View, retry_read};
-use crate::{Array, ArrayDefinition, Container, Error, ReadPosition, Result, Versioned};
+use crate::{Array, ArrayDefinition, Container, Error, Object, ReadPosition, Result, Versioned};
 
 pub(crate) const DIRECTORY_OBJECT: ObjectId = RESERVED_OBJECT_MIN;
 /// Part of the stored format.
@@ -48,12 +48,38 @@ pub(crate) struct ArrayRecord {
 /// A record with the epoch at which it was put.
 pub(crate) type DirectoryEntry = Versioned<Arc<ArrayRecord>>;
 
+/// A value that is put in the commit that creates an array. Its akey is the array's object id.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct CreationRecord {
+    object: ObjectId,
+    dkey: Bytes,
+    value: Bytes,
+}
+
+/// It includes the fence token, which decides whether the creation may commit.
+type CreationKey = (ContainerId, Option<u64>, String, ArrayDefinition, Option<CreationRecord>);
+
 /// The lookups and creations that the ranks of a process share.
 #[derive(Default)]
 pub(crate) struct DirectoryLookups {
     opens: Coalescer<(ContainerId, String, Option<Epoch>), Versioned<Option<DirectoryEntry>>>,
-    /// The key includes the fence token, which decides whether the creation may commit.
-    creations: Coalescer<(ContainerId, Option<u64>, String, ArrayDefinition), Versioned<DirectoryEntry>>,
+    creations: Coalescer<CreationKey, Versioned<DirectoryEntry>>,
+}
+
+impl Object {
+    /// Like [`Container::open_or_create_array`]. The commit that creates the array also puts `value` under `dkey` of this
+    /// object. Its akey is the array's object id in big-endian order.
+    pub async fn open_or_create_recorded_array(
+        &self,
+        name: &str,
+        definition: ArrayDefinition,
+        dkey: &[u8],
+        value: Bytes,
+    ) -> Result<Array> {
+        validate_key(dkey)?;
+        let creation_record = CreationRecord { object: self.get_id(), dkey: Bytes::copy_from_slice(dkey), value };
+        self.get_container().open_or_insert_array(name, definition, Some(creation_record)).await
+    }
 }
 
 impl ArrayRecord {
@@ -98,12 +124,21 @@ impl Container {
 
     /// Opens an array, whatever its definition, after creating it with `definition` if it does not exist.
     pub async fn open_or_create_array(&self, name: &str, definition: ArrayDefinition) -> Result<Array> {
+        self.open_or_insert_array(name, definition, None).await
+    }
+
+    async fn open_or_insert_array(
+        &self,
+        name: &str,
+        definition: ArrayDefinition,
+        creation_record: Option<CreationRecord>,
+    ) -> Result<Array> {
         validate_name("array", name)?;
-        let key = (self.get_id(), self.get_fence_token(), name.to_owned(), definition.clone());
-        let arguments = Arc::new((self.clone(), name.to_owned(), definition));
+        let key = (self.get_id(), self.get_fence_token(), name.to_owned(), definition.clone(), creation_record.clone());
+        let arguments = Arc::new((self.clone(), name.to_owned(), definition, creation_record));
         let create = move || {
             let arguments = Arc::clone(&arguments);
-            async move { arguments.0.insert_entry_if_absent(&arguments.1, &arguments.2).await }
+            async move { arguments.0.insert_entry_if_absent(&arguments.1, &arguments.2, &arguments.3).await }
         };
         let found = self
             .get_pool()
@@ -237,6 +272,7 @@ impl Container {
         &self,
         name: &str,
         definition: &ArrayDefinition,
+        creation_record: &Option<CreationRecord>,
     ) -> Result<Versioned<DirectoryEntry>> {
         let (mut timer, mut may_be_created) = (self.get_pool().start_retry_timer(), false);
         let mut last_error = None;
@@ -252,7 +288,11 @@ impl Container {
                 break Error::Unavailable(format!("cannot create {}: {error}", self.describe_array(name)));
             }
             let record = Arc::new(ArrayRecord { object: self.draw_array_object()?, definition: definition.clone() });
-            let operations = vec![self.build_name_condition(name, None), record.build_put_operation(name)];
+            let mut operations = vec![self.build_name_condition(name, None), record.build_put_operation(name)];
+            if let Some(CreationRecord { object, dkey, value }) = creation_record.clone() {
+                let akey = Bytes::copy_from_slice(&record.object.0.to_be_bytes());
+                operations.push(build_put_operation(ValueKey { object, dkey, akey }, value));
+            }
             match self.commit_operations(operations).await {
                 Ok(epoch) => return Ok(Versioned { epoch, value: Versioned { epoch, value: record } }),
                 Err(error @ Error::ConditionFailed(_)) => last_error = Some(error),

@@ -11,7 +11,6 @@ use std::time::Duration;
 use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{CatalogVersion, RunMarker};
 use futures::{FutureExt, TryFutureExt};
-use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::attempt_record::{
     ArrayRemoval, AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt,
@@ -23,6 +22,7 @@ use crate::incremental::history::SharedHistory;
 use crate::incremental::{
     ArraySources, IncrementalAccess, InheritedVariables, remove_omitted_arrays, verify_created_arrays,
 };
+use crate::lifecycle::{LifecycleGuard, PromotionOutcome};
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
@@ -53,31 +53,22 @@ pub(crate) struct Ownership {
     pub(crate) inherited_arrays: ArraySources,
     pub(crate) inherited_variables: InheritedVariables,
     pub(crate) history: SharedHistory,
-    /// Whether an older attempt was open at the beginning, and does not share `history`.
-    pub(crate) lacks_predecessor: bool,
 }
 
 /// Tells the job's next attempt and the process's exit that a commit is in progress.
 pub(crate) struct CommitGuard {
     running: RunningCommit,
-    _lock: OwnedRwLockReadGuard<()>,
-    candidate_lock: Option<OwnedRwLockReadGuard<()>>,
+    _lifecycle_guard: LifecycleGuard,
 }
 
 impl Ownership {
-    /// Announces a commit, unless `close_queue` fails.
-    pub(crate) async fn announce_commit(&self, close_queue: impl FnOnce() -> Result<()>) -> Result<CommitGuard> {
-        let lock = self.run.shared.commit_lock.clone().read_owned().await;
-        let candidate_lock = Some(self.run.shared.candidate_lock.clone().read_owned().await);
-        close_queue()?;
-        self.run.shared.job.lock().record_commit_start(self.attempt);
+    pub(crate) fn announce_commit(&self) -> CommitGuard {
         let (name, AttemptId { serial, step }) = (self.run.get_container().get_name(), self.attempt);
         let description = format!("the background commit of step {step} of run {name:?}");
-        Ok(CommitGuard {
+        CommitGuard {
             running: RunningCommit::register(self.run.shared.job_id, serial, description),
-            _lock: lock,
-            candidate_lock,
-        })
+            _lifecycle_guard: self.run.get_lifecycle().start_commit(self.attempt),
+        }
     }
 
     /// Commits after `flush` and `block_exits`. A failure aborts the attempt.
@@ -88,11 +79,7 @@ impl Ownership {
         block_exits: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
         let result = match flush.await {
-            Ok(()) => {
-                self.record_checkpoint(&mut guard, block_exits)
-                    .or_else(|error| Box::pin(self.explain_failure(error)))
-                    .await
-            }
+            Ok(()) => self.record_checkpoint(block_exits).or_else(|error| Box::pin(self.explain_failure(error))).await,
             Err(error) => Err(error),
         };
         guard.running.record_result(result.as_ref().err().cloned());
@@ -108,13 +95,12 @@ impl Ownership {
         if let Err(error) = cleanup_result {
             tracing::warn!(step = self.attempt.step, %error, "cleaning up after a commit failed");
         }
-        self.release();
         drop(guard);
         result
     }
 
     pub(crate) async fn abort_attempt(&self) -> Result<()> {
-        self.release();
+        self.record_failure();
         let (object, serial) = (open_run_object(self.run.get_container()), self.attempt.serial);
         let status = match load_status(&object, self.attempt, &ReadPosition::Latest).await? {
             Some(AttemptStatus::Reclaimed) => return Ok(()),
@@ -137,11 +123,7 @@ impl Ownership {
     }
 
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
-    async fn record_checkpoint(
-        &self,
-        guard: &mut CommitGuard,
-        block_exits: impl Future<Output = Result<()>>,
-    ) -> Result<CheckpointInfo> {
+    async fn record_checkpoint(&self, block_exits: impl Future<Output = Result<()>>) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
@@ -155,17 +137,25 @@ impl Ownership {
         let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
         // A rank may close only after the next attempt has begun.
-        guard.candidate_lock = None;
+        let lifecycle = self.run.get_lifecycle();
+        lifecycle.update_state(|state| state.record_candidate(self.attempt));
         block_exits.await?;
         closes.verify_writers(&writers, writer_count, self.attempt.step).await?;
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
-        let _promotion_guard = self.run.shared.promotion_lock.lock().await;
+        lifecycle.wait_until(|state| state.try_start_verification(self.attempt)).await;
         self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT).await?;
         self.verify_no_accepted_loss()?;
-        let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
-        self.run.shared.job.lock().record_commit(self, &manifest);
-        Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
+        let promotion = container.promote_candidate(&candidate, self.attempt.into()).await;
+        let outcome = match promotion {
+            Ok(_) => PromotionOutcome::Complete,
+            Err(Error::OutcomeUnknown(_)) => PromotionOutcome::Unknown,
+            Err(error) => return Err(error),
+        };
+        let variables =
+            manifest.variables.iter().map(|variable| (variable.name.clone(), variable.definition.is_incremental));
+        lifecycle.update_state(|state| state.record_promotion(self.attempt, outcome, variables));
+        Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(promotion?)) })
     }
 
     /// Fails with the takeover, rollback or deletion of which `error` may be a consequence, or else with `error`.
@@ -184,7 +174,7 @@ impl Ownership {
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
         let merged = merge_records(&object, &records, self.load_latest_manifest().boxed().shared()).await?;
-        let open_serials = self.run.shared.job.lock().list_open_predecessors(self.attempt);
+        let open_serials = self.run.get_lifecycle().read_state(|state| state.list_open_predecessors(self.attempt));
         let omitted = self.history.lock().build_record(&merged.manifest, &open_serials);
         let (stored, ()) =
             tokio::try_join!(merged.store(&object, self.attempt), omitted.store(&container, self.attempt))?;
@@ -286,8 +276,8 @@ impl Ownership {
         results.0.and(results.1)
     }
 
-    fn release(&self) {
-        self.run.shared.job.lock().record_end(self.attempt);
+    fn record_failure(&self) {
+        self.run.get_lifecycle().update_state(|state| state.record_failure(self.attempt));
     }
 }
 
@@ -303,6 +293,6 @@ async fn run_cleanup<T>(result: &Result<T>, cleanup: impl Future<Output = Result
 
 impl Drop for Ownership {
     fn drop(&mut self) {
-        self.release();
+        self.record_failure();
     }
 }

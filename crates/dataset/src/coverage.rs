@@ -159,7 +159,7 @@ async fn compare_variable(variable: &VariableReader, checkpoint: &CheckpointRead
 
 /// Fails if the incremental `variable` has unwritten elements, whose earlier values are missing because of `loss`.
 pub(crate) async fn verify_rewrite(variable: &VariableReader, loss: &str) -> Result<()> {
-    reject_gap(variable, format!("and {loss}; write every element")).await
+    reject_gap(variable, format!("and {loss}")).await
 }
 
 async fn reject_gap(variable: &VariableReader, reason: String) -> Result<()> {

@@ -9,12 +9,12 @@
 //!
 //! ```no_run
 //! use epochstore_client::{Pool, Selection};
-//! use epochstore_dataset::{CheckpointSelector, DataType, MemoryLayout, Run, VariableDefinition};
+//! use epochstore_dataset::{CheckpointBase, DataType, MemoryLayout, Run, VariableDefinition};
 //!
 //! # async fn write() -> epochstore_client::Result<()> {
 //! let pool = Pool::connect("pool.toml").await?;
 //! let run = Run::new(pool.open_or_create_container("storm", Default::default()).await?);
-//! let checkpoint = run.begin_checkpoint(100, CheckpointSelector::Latest).await?;
+//! let checkpoint = run.begin_checkpoint(100, CheckpointBase::Position).await?;
 //! let definition = VariableDefinition::new(DataType::Float32, &[64, 128]);
 //! let temperature = checkpoint.define_variable("temperature", definition).await?;
 //! let block = vec![0u8; 8 * 128 * 4];
@@ -37,6 +37,7 @@ mod format;
 mod geometry;
 mod incremental;
 mod lease;
+mod lifecycle;
 mod names;
 mod read;
 mod readability;
@@ -50,6 +51,7 @@ mod variable_writer;
 mod write;
 mod writer;
 
+pub use attempt::CheckpointBase;
 pub use attributes::{ATTRIBUTE_BYTES_MAX, Attribute, AttributeValue};
 pub use background::{
     renew_exit_handler, report_background_commits, report_commits_at_exit, set_exit_hook, wait_for_background_commits,

@@ -75,7 +75,9 @@ impl Run {
             let reader = CheckpointReader::new(self.get_container(), attempt, snapshot);
             match tokio::try_join!(reader.clone().protect(), reader.load_head()).map(|(reader, _)| reader) {
                 Err(Error::EpochReclaimed { .. }) if retry_count < OPEN_RETRY_COUNT_MAX => retry_count += 1,
-                result => return result.inspect(|_| self.shared.job.lock().record_open(attempt)),
+                result => {
+                    return result.inspect(|_| self.get_lifecycle().update_state(|state| state.record_open(attempt)));
+                }
             }
         }
     }

@@ -8,12 +8,11 @@ use std::time::Duration;
 use epochstore_client::{Container, Epoch, Error, Result, Snapshot};
 use epochstore_protocol::{CheckpointId, RunMarker, SnapshotKind};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{Mutex, RwLock};
 
 use crate::CheckpointReader;
-use crate::attempt::JobState;
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::background::{CommitWaiter, JobId};
+use crate::lifecycle::SharedLifecycle;
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 
@@ -34,14 +33,7 @@ pub struct Run {
 pub(crate) struct SharedRun {
     container: Container,
     pub(crate) job_id: JobId,
-    pub(crate) job: parking_lot::Mutex<JobState>,
-    pub(crate) begin_lock: Mutex<()>,
-    /// Each commit in progress holds this for reading.
-    pub(crate) commit_lock: Arc<RwLock<()>>,
-    /// Each commit holds this for reading until it has its candidate, which keeps all that has been written until then.
-    pub(crate) candidate_lock: Arc<RwLock<()>>,
-    /// Held from the verification of a candidate until its promotion, so that it is compared with every earlier commit.
-    pub(crate) promotion_lock: Mutex<()>,
+    lifecycle: Arc<SharedLifecycle>,
 }
 
 /// Chooses a complete checkpoint.
@@ -113,22 +105,13 @@ impl Run {
 
     /// Like [`Self::new`], for a runtime that lives until the process exits. Dropping the run never blocks.
     pub fn new_on_static_runtime(container: Container) -> Self {
-        let (job, begin_lock, commit_lock, candidate_lock, promotion_lock) = Default::default();
-        let shared = SharedRun {
-            container,
-            job_id: JobId::allocate(),
-            job,
-            begin_lock,
-            commit_lock,
-            candidate_lock,
-            promotion_lock,
-        };
+        let shared = SharedRun { container, job_id: JobId::allocate(), lifecycle: Arc::default() };
         Self { shared: Arc::new(shared), commit_waiter: None }
     }
 
     /// Waits for the job's background commits, and returns the first failure that no other call has returned.
     pub async fn wait_for_commits(&self) -> Result<()> {
-        drop(self.shared.commit_lock.write().await);
+        self.get_lifecycle().wait_for_commits().await;
         self.check_background_commits()
     }
 
@@ -197,6 +180,10 @@ impl Run {
             )
         });
         Err(Error::NotFound(format!("run {:?} has no {selector}{detail}", self.get_container().get_name())))
+    }
+
+    pub(crate) fn get_lifecycle(&self) -> &Arc<SharedLifecycle> {
+        &self.shared.lifecycle
     }
 
     pub(crate) fn check_background_commits(&self) -> Result<()> {

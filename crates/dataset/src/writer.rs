@@ -356,7 +356,9 @@ impl CheckpointWriter {
             return Ok(commit.clone());
         }
         let output = &self.shared.output;
-        let commit_guard = ownership.announce_commit(|| output.check_open().map(|()| output.close())).await?;
+        output.check_open()?;
+        output.close();
+        let commit_guard = ownership.announce_commit();
         let (writer, step) = (self.clone_for_task(), self.get_step());
         let task = tokio::spawn(async move {
             writer
@@ -444,7 +446,7 @@ impl CheckpointWriter {
             let acquire = async || {
                 if let Some(ownership) = &self.shared.ownership {
                     // The commits run in this process, which therefore needs no timeout.
-                    drop(ownership.run.shared.commit_lock.write().await);
+                    ownership.run.get_lifecycle().wait_for_commits().await;
                 }
                 acquire_arrays(container, self.shared.attempt).await
             };

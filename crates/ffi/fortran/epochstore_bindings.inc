@@ -47,6 +47,7 @@ module epochstore_bindings
   integer(c_int), parameter :: EPOCHSTORE_LATEST = 0
   integer(c_int), parameter :: EPOCHSTORE_BY_STEP = 1
   integer(c_int), parameter :: EPOCHSTORE_BY_ID = 2
+  integer(c_int), parameter :: EPOCHSTORE_NO_BASE = 3
   integer(c_int), parameter :: EPOCHSTORE_EXPORT_BYTES_MAX = 2048
   integer(c_int), parameter :: EPOCHSTORE_ZERO_COPY = 2
 

@@ -88,14 +88,15 @@ contains
     end if
   end subroutine
 
-  subroutine epochstore_begin_checkpoint(run, step, checkpoint, base_step, base_id, status)
+  subroutine epochstore_begin_checkpoint(run, step, checkpoint, base_step, base_id, status, no_base)
     integer(epochstore_handle), intent(in) :: run
     class(*), intent(in) :: step
     integer(epochstore_handle), intent(out) :: checkpoint
     class(*), intent(in), optional :: base_step, base_id
     integer, intent(out), optional :: status
-    call report_status(c_begin_checkpoint(run, convert_integer(step), make_selector(base_step, base_id), checkpoint), &
-                       status)
+    logical, intent(in), optional :: no_base
+    call report_status(c_begin_checkpoint(run, convert_integer(step), make_base(base_step, base_id, no_base), &
+                                          checkpoint), status)
   end subroutine
 
   subroutine epochstore_set_writer_count(checkpoint, writer_count, status)

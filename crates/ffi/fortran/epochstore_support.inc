@@ -188,6 +188,15 @@ contains
     if (present(id)) selector = selector_t(EPOCHSTORE_BY_ID, convert_integer(id))
   end function
 
+  type(selector_t) function make_base(step, id, no_base) result(selector)
+    class(*), intent(in), optional :: step, id
+    logical, intent(in), optional :: no_base
+    selector = make_selector(step, id)
+    if (.not. present(no_base)) return
+    ! With a step or an id the value is not 0, which the library refuses.
+    if (no_base) selector = selector_t(EPOCHSTORE_NO_BASE, merge(1, 0, present(step) .or. present(id)))
+  end function
+
   ! Returns the data type that stores `element`, or '' if there is none.
   function get_data_type(element) result(data_type)
     class(*), intent(in) :: element

@@ -93,6 +93,9 @@
 // Selects the complete checkpoint whose id is `value`.
 #define EPOCHSTORE_BY_ID 2
 
+// As the base of an attempt, selects no checkpoint, so that the run starts again. `value` must be 0.
+#define EPOCHSTORE_NO_BASE 3
+
 // A buffer of this size holds any exported handle.
 #define EPOCHSTORE_EXPORT_BYTES_MAX 2048
 
@@ -129,7 +132,7 @@ typedef struct epochstore_checkpoint_entry {
 
 // Chooses a complete checkpoint. A NULL selector chooses the latest.
 typedef struct epochstore_selector {
-    // EPOCHSTORE_LATEST, EPOCHSTORE_BY_STEP or EPOCHSTORE_BY_ID.
+    // EPOCHSTORE_LATEST, EPOCHSTORE_BY_STEP, EPOCHSTORE_BY_ID or EPOCHSTORE_NO_BASE.
     int kind;
     // The step or the id.
     int64_t value;
@@ -248,7 +251,7 @@ int epochstore_delete_checkpoint(epochstore_handle run, const struct epochstore_
 
 // Begins an attempt to write the checkpoint of `step`. Call it in one process, and attach the others. The first call
 // on a run takes it over from earlier jobs. Incremental variables continue from `base`, or if that is NULL from the
-// latest checkpoint with a lower step.
+// job's position: the checkpoint that it last opened, committed or began from, and at first the run's latest.
 int epochstore_begin_checkpoint(epochstore_handle run,
                                 int64_t step,
                                 const struct epochstore_selector *base,

@@ -4,7 +4,7 @@
 module epochstore_mpi
   use, intrinsic :: iso_c_binding, only: c_int, c_int64_t
   use epochstore_bindings, only: epochstore_handle, EPOCHSTORE_OK, selector_t
-  use epochstore_support, only: convert_integer, make_selector, report_status
+  use epochstore_support, only: convert_integer, make_base, make_selector, report_status
   implicit none
   private
   public :: epochstore_mpi_share_status, epochstore_mpi_begin_checkpoint, epochstore_mpi_commit
@@ -67,15 +67,16 @@ contains
     status = c_share_status(convert_comm(comm), int(status, c_int))
   end subroutine
 
-  subroutine epochstore_mpi_begin_checkpoint(comm, run, step, checkpoint, base_step, base_id, status)
+  subroutine epochstore_mpi_begin_checkpoint(comm, run, step, checkpoint, base_step, base_id, status, no_base)
     class(*), intent(in) :: comm
     integer(epochstore_handle), intent(in) :: run
     class(*), intent(in) :: step
     integer(epochstore_handle), intent(out) :: checkpoint
     class(*), intent(in), optional :: base_step, base_id
     integer, intent(out), optional :: status
+    logical, intent(in), optional :: no_base
     call report_status(c_begin_checkpoint(convert_comm(comm), run, convert_integer(step), &
-                                          make_selector(base_step, base_id), checkpoint), status)
+                                          make_base(base_step, base_id, no_base), checkpoint), status)
   end subroutine
 
   ! `put_status` is the result of this rank's defines and puts: any error aborts the checkpoint.

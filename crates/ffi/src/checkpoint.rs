@@ -8,7 +8,7 @@ use epochstore_dataset::{CheckpointReader, CheckpointWriter, ReaderHandle, Write
 
 use crate::arguments::{read_slice, reset_output, store_export};
 use crate::handles::{Entry, Handle, Reader, get_entry, get_run, get_writer, insert_entry, reject_kind};
-use crate::run::{Selector, convert_selector};
+use crate::run::{Selector, convert_base, convert_selector};
 use crate::status::{reject_argument, run_call};
 
 /// A buffer of this size holds any exported handle.
@@ -20,7 +20,7 @@ const READER_TAG: u8 = b'r';
 
 /// Begins an attempt to write the checkpoint of `step`. Call it in one process, and attach the others. The first call
 /// on a run takes it over from earlier jobs. Incremental variables continue from `base`, or if that is NULL from the
-/// latest checkpoint with a lower step.
+/// job's position: the checkpoint that it last opened, committed or began from, and at first the run's latest.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_begin_checkpoint(
     run: Handle,
@@ -29,7 +29,7 @@ pub extern "C" fn epochstore_begin_checkpoint(
     checkpoint: Option<&mut MaybeUninit<Handle>>,
 ) -> c_int {
     run_call(|| {
-        let (checkpoint, base) = (reset_output("checkpoint", checkpoint, 0)?, convert_selector(base)?);
+        let (checkpoint, base) = (reset_output("checkpoint", checkpoint, 0)?, convert_base(base)?);
         *checkpoint =
             insert_entry(Entry::Writer(get_run(run)?.open(async |run| run.begin_checkpoint(step, base).await)?));
         Ok(())

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use epochstore_client::{Blocking, Pool, PoolFile, SessionOptions};
-use epochstore_dataset::{CheckpointSelector, Run};
+use epochstore_dataset::{CheckpointBase, CheckpointSelector, Run};
 
 use crate::arguments::{borrow_output, has_flag, read_optional_text, read_text, require_pointer, reset_output};
 use crate::handles::{Entry, Handle, get_run, insert_entry};
@@ -20,6 +20,8 @@ pub const EPOCHSTORE_LATEST: c_int = 0;
 pub const EPOCHSTORE_BY_STEP: c_int = 1;
 /// Selects the complete checkpoint whose id is `value`.
 pub const EPOCHSTORE_BY_ID: c_int = 2;
+/// As the base of an attempt, selects no checkpoint, so that the run starts again. `value` must be 0.
+pub const EPOCHSTORE_NO_BASE: c_int = 3;
 
 /// The resources of a run. Zero-initialize it: a field that is 0 has its default.
 #[repr(C)]
@@ -37,7 +39,7 @@ pub struct Options {
 /// Chooses a complete checkpoint. A NULL selector chooses the latest.
 #[repr(C)]
 pub struct Selector {
-    /// EPOCHSTORE_LATEST, EPOCHSTORE_BY_STEP or EPOCHSTORE_BY_ID.
+    /// EPOCHSTORE_LATEST, EPOCHSTORE_BY_STEP, EPOCHSTORE_BY_ID or EPOCHSTORE_NO_BASE.
     pub kind: c_int,
     /// The step or the id.
     pub value: i64,
@@ -61,7 +63,17 @@ pub(crate) fn convert_selector(selector: Option<&Selector>) -> Result<Checkpoint
         None | Some(Selector { kind: EPOCHSTORE_LATEST, .. }) => Ok(CheckpointSelector::Latest),
         Some(&Selector { kind: EPOCHSTORE_BY_STEP, value }) => Ok(CheckpointSelector::Step(value)),
         Some(&Selector { kind: EPOCHSTORE_BY_ID, value }) => Ok(CheckpointSelector::Id(value as u64)),
+        Some(Selector { kind: EPOCHSTORE_NO_BASE, .. }) => {
+            Err(reject_argument("EPOCHSTORE_NO_BASE is valid only as the base of an attempt, without a step or an id"))
+        }
         Some(Selector { kind, .. }) => Err(reject_argument(format!("the selector has the unknown kind={kind}"))),
+    }
+}
+
+pub(crate) fn convert_base(selector: Option<&Selector>) -> Result<CheckpointBase> {
+    match selector {
+        Some(Selector { kind: EPOCHSTORE_NO_BASE, value: 0 }) => Ok(CheckpointBase::None),
+        _ => convert_selector(selector).map(CheckpointBase::from),
     }
 }
 

@@ -190,6 +190,9 @@ contains
     integer(int8), allocatable :: bytes(:)
     integer(epochstore_handle) :: attached
     integer(int64) :: step
+    integer :: begin_status
+    call epochstore_begin_checkpoint(run, 5, checkpoint, base_step=1, status=begin_status, no_base=.true.)
+    call check_condition(begin_status == EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'no_base with base_step')
     call epochstore_set_pinned(run, .true., step=1)
     call epochstore_delete_checkpoint(run, step=3)
     call epochstore_set_retention(run, 1)

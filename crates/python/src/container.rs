@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use epochstore_client::{Container, Difference, Epoch, ObjectId};
-use epochstore_dataset::Run;
+use epochstore_dataset::{CheckpointBase, Run};
 use epochstore_protocol::{decode, encode};
 use pyo3::prelude::*;
 
@@ -58,8 +58,13 @@ impl NativeContainer {
         encode(&self.get_container().export_handle())
     }
 
-    fn begin_checkpoint(&self, py: Python<'_>, step: i64, base: SelectorTuple) -> PyResult<NativeWriter> {
-        block_on(py, async || self.0.begin_checkpoint(step, import_selector(base)?).await).map(NativeWriter::new)
+    /// Without `base`, the attempt has none.
+    fn begin_checkpoint(&self, py: Python<'_>, step: i64, base: Option<SelectorTuple>) -> PyResult<NativeWriter> {
+        let begin = async || {
+            let base = base.map(import_selector).transpose()?.map_or(CheckpointBase::None, CheckpointBase::from);
+            self.0.begin_checkpoint(step, base).await
+        };
+        block_on(py, begin).map(NativeWriter::new)
     }
 
     fn begin_import(&self, py: Python<'_>, step: i64, may_take_over: bool) -> PyResult<NativeWriter> {

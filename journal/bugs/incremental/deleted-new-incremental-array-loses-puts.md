@@ -13,6 +13,6 @@ if its snapshot has another array of that name.
 **Cost.** One lookup and one put for each rank that finds no array, and two reads in a commit with new incremental variables.
 Defining new incremental variables took 1.2 to 1.9 times as long, on a loaded host.
 
-**Limit.** The creation and the record are two requests. The deletion is not detected if every rank that found no array also dies or fails between them.
+**Second fix.** The creation and the record were two requests, so a rank that died between them left an array without a record. They are now one transaction.
 
-**Test.** The case `deleted_new_incremental_array_loses_puts`.
+**Test.** The case `deleted_new_incremental_array_loses_puts`, and `array_and_its_record_are_created_at_one_epoch`.

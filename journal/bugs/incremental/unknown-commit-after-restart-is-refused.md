@@ -1,4 +1,4 @@
-# A restarted job cannot continue from a first commit with an unknown outcome (open)
+# A restarted job cannot continue from a first commit with an unknown outcome
 
 **Found** by a model, as a tester. A job opened step 1. Its commit of step 2 reported `OutcomeUnknown`, but the step was complete. Step 3 got `InvalidArgument`.
 Without a restart, the same happens with a retention of 1 if step 3 is aborted and begun again. [An earlier fix](unknown-commit-refuses-next-step.md) covers neither.
@@ -6,6 +6,6 @@ Without a restart, the same happens with a retention of 1 if step 3 is aborted a
 **Cause.** `Lineage` [does not record that commit](deleted-unknown-commit-is-skipped.md). `opened` still holds step 1, so `choose_base` returns `AmbiguousBase`.
 With a retention of 1, `committed` is still the deleted step 1, so `is_current_deleted` is true.
 
-**Fix.** None was tried.
+**Fix.** Such a commit becomes the [job's position](../../job-position.md).
 
-**Test.** None. The reproduction must pause all servers between the promotion's log write and its reply, so it depends on the host's speed.
+**Test.** `seeded_sequences_match_the_model`, without I/O. On a pool, the reproduction must pause all servers between the promotion's log write and its reply.

@@ -11,4 +11,4 @@ Step 3 could not define its incremental variable.
 
 **Cost.** None.
 
-**Test.** `commit_with_an_unknown_outcome_is_bypassed_only_by_a_later_commit`. The tester's script depends on timing, so it is not a case.
+**Test.** `seeded_sequences_match_the_model`, since the [job's position](../../job-position.md) replaced this fix. The tester's script depends on timing, so it is not a case.

@@ -90,7 +90,7 @@ async fn credentials_are_listed_and_each_deletion_is_logged_with_its_credential(
 
     let pool = Pool::connect(cluster.get_directory().join("writer.toml")).await.unwrap();
     let run = Run::new(pool.open_container("storm").await.unwrap());
-    let checkpoint = run.begin_checkpoint(1, Default::default()).await.unwrap();
+    let checkpoint = run.begin_checkpoint(1, epochstore_dataset::CheckpointBase::Position).await.unwrap();
     let name = checkpoint.commit().await.unwrap().snapshot.unwrap().name;
     shell.get_text("checkpoint describe storm");
     shell.get_text("checkpoint delete storm --step 1 --pool writer.toml");

@@ -6,6 +6,7 @@ use epochstore_protocol::draw_random_id;
 
 use crate::Run;
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
+use crate::lifecycle::Lifecycle;
 use crate::record::open_run_object;
 
 /// Follows the id in the stored identity of an import.
@@ -19,7 +20,8 @@ pub(super) enum JobKind {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct JobIdentity {
+#[cfg_attr(test, derive(Default))]
+pub(crate) struct JobIdentity {
     random_id: [u8; 8],
     /// Whether the job has begun only imports, so that it has no work left once its attempt has ended.
     is_import: bool,
@@ -37,13 +39,13 @@ impl JobIdentity {
 }
 
 impl Run {
-    /// Returns a new serial number, unless another job has drawn one since this job took the run over.
+    /// Returns the job's identity and a new serial number, unless another job has drawn one since this job took the run over.
     ///
     /// The fence alone is not enough: between a new job's draw and its raising of the fence, an old job would draw a
     /// higher number, and both would write to the incremental arrays.
-    pub(super) async fn draw_serial(&self, kind: JobKind) -> Result<u64> {
+    pub(super) async fn draw_serial(&self, kind: JobKind) -> Result<(JobIdentity, u64)> {
         let (object, dkey) = (open_run_object(self.get_container()), SETTINGS_DKEY);
-        let last_begin = self.shared.job.lock().last_begin;
+        let last_begin = self.get_lifecycle().read_state(Lifecycle::get_last_begin);
         let mut identity = match last_begin {
             Some((identity, _)) => identity,
             None => JobIdentity { random_id: draw_random_id()?.to_le_bytes(), is_import: true },
@@ -51,13 +53,13 @@ impl Run {
         identity.is_import &= kind != JobKind::Application;
         // A condition fails only after another job's draw or a rollback, which the next read sees.
         let epoch = loop {
-            let (value, fence) = (identity.encode_value(), self.shared.job.lock().fence);
+            let (value, fence) = (identity.encode_value(), self.get_lifecycle().read_state(Lifecycle::get_fence));
             let result = match (fence.zip(last_begin), kind) {
                 (Some((token, (_, own_epoch))), _) => {
                     let stored_epoch = self.verify_no_takeover(token).await?;
                     if stored_epoch != Some(own_epoch) {
                         // A rollback may have changed the incremental arrays.
-                        self.shared.job.lock().incremental_base = None;
+                        self.get_lifecycle().update_state(Lifecycle::take_array_contents);
                     }
                     // A rank of the last attempt may have raised some fences to that attempt's serial number.
                     let fenced_object = open_run_object(&self.get_container().with_fence_token(token.max(own_epoch.0)));
@@ -71,17 +73,16 @@ impl Run {
             match result {
                 Err(Error::ConditionFailed(_)) => {}
                 // A commit or an abort of this job has raised the fence past the token.
-                Err(Error::Fenced { .. }) if self.shared.job.lock().fence != fence => {}
+                Err(Error::Fenced { .. }) if self.get_lifecycle().read_state(Lifecycle::get_fence) != fence => {}
                 result => break result?,
             }
         };
-        self.shared.job.lock().last_begin = Some((identity, epoch));
-        Ok(epoch.0)
+        Ok((identity, epoch.0))
     }
 
     /// Returns the epoch of the last beginning, or [`Error::Fenced`] for `token` if that was another job's.
     pub(crate) async fn verify_no_takeover(&self, token: u64) -> Result<Option<Epoch>> {
-        let own_id = self.shared.job.lock().last_begin.map(|(identity, _)| identity.random_id);
+        let own_id = self.get_lifecycle().read_state(Lifecycle::get_last_begin).map(|(identity, _)| identity.random_id);
         match load_last_begin(&open_run_object(self.get_container())).await? {
             Some((identity, epoch)) if Some(identity.random_id) != own_id => {
                 Err(Error::Fenced { token, fence: epoch.0 })

@@ -55,6 +55,8 @@ impl InheritedVariables {
     pub(crate) fn describe_fill_change(&self, variable: &VariableReader) -> Option<String> {
         let (step, inherited) = self.definitions.get(&variable.name)?;
         let [old, new] = inherited.compare_fill_values(&variable.definition)?;
-        Some(format!("its _FillValue={new:.200} differs from _FillValue={old:.200} of step {step}, which it continues"))
+        Some(format!(
+            "its _FillValue={new:.200} differs from _FillValue={old:.200} of step {step}, which it continues; write every element"
+        ))
     }
 }

@@ -92,12 +92,13 @@ async fn restarted_job_does_not_inherit_from_an_abandoned_later_step() {
     let run = start_job(&cluster).await;
     run.open_checkpoint(Step(10)).await.unwrap();
     for step in [25, 26] {
-        let checkpoint = run.begin_checkpoint(step, Latest).await.unwrap();
-        let definition = VariableDefinition { is_incremental: true, ..VariableDefinition::new(DataType::UInt8, &[4]) };
-        assert_error(checkpoint.define_variable("row", definition).await, "as its base");
-        checkpoint.commit().await.unwrap();
+        assert_error(commit_first_element(&run, step, Latest).await, "begin the step with its base");
+        commit_without_variables(&run, step).await;
     }
-    commit_element(&run, 20, 3, true).await;
+    assert_error(commit_first_element(&run, 20, Latest).await, "does not follow the job's position, step 26");
+    let checkpoint = run.begin_checkpoint(20, Step(10)).await.unwrap();
+    put_element(&define_row(&checkpoint, "row", true).await, 3, 20).await.unwrap();
+    checkpoint.commit().await.unwrap();
     commit_element(&run, 40, 1, true).await;
     assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [10, 40, FILL, 20]);
 }
@@ -147,7 +148,7 @@ async fn incremental_variable_never_continues_silently_from_other_contents() {
     commit_prefix(7, 4, true).await.unwrap();
     commit_prefix(8, 1, true).await.unwrap();
     run.delete_checkpoint(Step(8)).await.unwrap();
-    assert_error(commit_prefix(9, 1, true).await, "as its base");
+    assert_error(commit_prefix(9, 1, true).await, "position, step 8, was deleted");
 }
 
 #[tokio::test]
@@ -167,16 +168,16 @@ async fn variable_that_was_not_incremental_does_not_restart_as_its_fill_value() 
 }
 
 #[tokio::test]
-async fn checkpoint_with_an_ambiguous_base_remembers_the_variables_that_it_omits() {
+async fn checkpoint_with_an_unknown_base_passes_on_no_variable_that_it_omits() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
     commit_element(&run, 1, 1, true).await;
     commit_element(&run, 2, 2, true).await;
     run.open_checkpoint(Step(1)).await.unwrap();
     commit_without_variables(&run, 3).await;
-    assert_error(commit_first_element(&run, 4, Step(3)).await, "step 2, from which it would continue, is not known");
+    assert_error(commit_first_element(&run, 4, Step(3)).await, "step 3, from which it may continue, had an unknown");
     let run = start_job(&cluster).await;
-    assert_error(commit_first_element(&run, 4, Latest).await, "step 2, from which it would continue, is not known");
+    assert_error(commit_first_element(&run, 4, Latest).await, "step 3, from which it may continue, had an unknown");
     assert_eq!(commit_first_element(&run, 4, Step(2)).await.unwrap(), [4, 1, 2, FILL]);
 }
 
@@ -333,4 +334,18 @@ async fn suspended_retention_keeps_a_checkpoint_whose_successor_was_deleted() {
         retention.await.unwrap();
         assert_eq!(run.delete_checkpoint(Step(step)).await.is_ok(), was_listed, "poll_count={poll_count}");
     }
+}
+
+#[tokio::test]
+async fn array_and_its_record_are_created_at_one_epoch() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+    define_row(&checkpoint, "row", true).await;
+    let array = run.get_container().open_array("incremental/row", &ReadPosition::Latest).await.unwrap();
+    let object = open_attempt_object(&run, run.list_checkpoints().await.unwrap()[0].id);
+    let record = object.get(b"created_arrays", &array.get_object().0.to_be_bytes(), &ReadPosition::Latest).await;
+    let epoch = record.unwrap().value.unwrap().epoch;
+    assert_eq!(count_arrays(&run, &ReadPosition::Epoch(epoch)).await, 1);
+    assert_eq!(count_arrays(&run, &ReadPosition::Epoch(epochstore_client::Epoch(epoch.0 - 1))).await, 0);
 }
