@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import json
+import pickle
 import signal
 import subprocess
 import sys
@@ -139,7 +140,7 @@ def test_large_classic_file_streams(run: epochstore.Run, tmp_path: Path, monkeyp
     def call_as_worker(_worker: Worker, function: Callable[..., object], *arguments: object) -> object:
         with monkeypatch.context() as patch:
             patch.setattr("epochstore._process._state.writer_id", 0)
-            return function(*arguments)
+            return function(*pickle.loads(pickle.dumps(arguments)))
 
     # tracemalloc sees only this process.
     monkeypatch.setattr(Worker, "call_function", call_as_worker)
