@@ -43,8 +43,8 @@ before chunks, so an array that still opens has all its chunks.
 
 In a `ZarrStore`, a read and a direct `set` also involve the groups of the markers. A writable open makes one listing.
 
-Milliseconds, from alternating runs of 6 servers and the client on 3 cores of a heavily loaded host, with tmpfs and the dev profile. Two of the three runs of 0.5.0
-gave no result within the benchmark's 100 s. Runs of one build differed by up to a factor of 2.
+Milliseconds, from alternating runs of 6 servers and the client on 3 cores of a heavily loaded host, with tmpfs and the dev profile. Only one of three runs of 0.5.0
+gave a result; its binary was deleted during the series. Runs of one build differed by up to a factor of 2.
 
 | call | `ZarrStore`, 0.5.0 | now | URL, 0.5.0 | now |
 |---|---|---|---|---|
