@@ -42,11 +42,12 @@ def configure_namespaces(directory: Path, uses_tmpfs: bool) -> None:
         subprocess.run(["umount", "--all", "--lazy", "--no-canonicalize", "--types", "fuse.epochstore"], check=False)
     # MPI libraries name their shared memory after process ids, which repeat among namespaces.
     shared_memory_directory = Path("/dev/shm")
-    with contextlib.chdir(directory.parent):
-        mount_file_system("tmpfs", shared_memory_directory, "tmpfs")
-        if directory.is_relative_to(shared_memory_directory):
-            directory.parent.mkdir(parents=True, exist_ok=True)
-            mount_file_system(".", directory.parent, "", MS_BIND)
+    visible_paths = {path for path in (directory.parent, Path.cwd()) if path.is_relative_to(shared_memory_directory)}
+    descriptors = {path: os.open(path, os.O_PATH) for path in sorted(visible_paths)}
+    mount_file_system("tmpfs", shared_memory_directory, "tmpfs")
+    for path, descriptor in descriptors.items():
+        path.mkdir(parents=True, exist_ok=True)
+        mount_file_system(f"/proc/self/fd/{descriptor}", path, "", MS_BIND)
     if uses_tmpfs:
         mount_file_system("tmpfs", directory, "tmpfs", options=TMPFS_OPTIONS)
 
