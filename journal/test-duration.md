@@ -1,29 +1,64 @@
-# The duration of CI
+# The duration and reliability of CI
 
 ## Problem
 
-A cold run took 1,375 s on 32 cores, of which two steps with fault injection took about 6 minutes. The run had six builds in
-sequence. Cargo unifies features only among the selected packages, and `cargo tree` showed that the selections differ in the
-features of `rustix` or `tokio`. So each compiled most of the workspace again, and ended with a few crates on an idle host.
+CI took 29 to 37 minutes on 32 cores: in one cold run, 7.5 for builds, 6 for the suites and 15 for the cases. It refused two of
+four changes, and four of those failures were never identified, because their logs were gone.
 
-## Changes
+- The phases ran in sequence, and a failing one hid the later ones.
+- A case started when a sample of the load showed idle cores. That took 0.3 s per case, and did not limit what ran already.
+- 13 cases compiled Rust programs and 26 the Fortran module, beside cases that measure time.
+- All pools shared one disk, so one case's `fdatasync` delayed the others.
 
-| change | reason |
+## Design
+
+Builds come first. Then suites, linters and cases share one queue, scheduled from a table of measured costs
+([manual](../scripts/README.md)). Cores form sets of four. A job reserves 1.3 times its mean usage, and at least a quarter of a
+core. Jobs that need whole sets start first, the widest and longest first. Others pass a waiting job only if they do not delay it.
+
+Each job's parent is the init process of a PID namespace. It therefore reaps the servers and gets their CPU time, without
+cgroups. After SIGKILL it aborts the FUSE connections and thaws the file systems of processes that remain. Three probes that timed
+out with a frozen file system, a hung disk and a stopped mount left no loop device, and ended within 3 s.
+
+## Gains
+
+Every measurement is a single run on 32 cores with a load average of 50 to 160 from other work, so CPU seconds are more reliable than
+wall times. *Simulated* figures replay the table through the scheduler. That gives 601 s for the queue, which took 660 s.
+
+| change | its own gain |
 |---|---|
-| All Rust tests use one build, with `fault-injection` | The bugs are inactive unless a test selects one. The Python, MPI-IO, C and Fortran suites test the default features. |
-| No second run of the tests of `group` and `storage` | No test depends on the feature there, and the workspace run already enabled the same code. |
-| The four remaining builds and the installs run side by side | Each has its own target directory, because Cargo locks one. |
-| The four suites run side by side, and the Rust tests get half of the cores | Most tests wait for timers. A host with up to 6 cores runs everything in sequence. |
-| The longest tests start first | In unoptimized builds on a loaded host, the model-based tests and one of a deliberate bug took 110 to 180 s each. |
-| No examples and no incremental state | Clippy still checks the examples. |
+| One queue with reservations, without load sampling | 21 minutes to 11, together with the next four rows. The sampling alone was 200 s in series. |
+| Long and wide jobs first | 642 s to 601 s against the order of names, simulated |
+| One executable for the cases' Rust clients, in the product's build | One Cargo build and 12 links fewer; not timed. Examples would each instantiate and link the client library. |
+| The Fortran module once per compiler and flags | 18 cases take 1 CPU s instead of about 8. |
+| Optimization level 2, and data on tmpfs | Not timed alone |
+| Third-party crates from a cache | Clippy takes 162 CPU s instead of 617. The three other builds were not timed with it. |
+| The old release's binary from the cache | 929 CPU s |
 
-No change was timed alone. A crate that depends on the union of all features would let the builds share more, but it would put
-Tokio's `test-util` into the product.
+| build, without the cache | Rust tests | product | Python extension | Clippy |
+|---|---|---|---|---|
+| CPU s, in two runs | 3,764; 4,337 | 1,914; 2,265 | 812; 1,048 | 617 |
 
-## Result
+The queue uses 9,400 CPU s, which is 290 s of 32 cores.
 
-On 32 loaded cores, the builds of a fresh clone took 426 s, with the tools installed already. In three later runs the suites took
-155 to 225 s. No single run was both cold and complete.
+## Rejected options and wrong guesses
 
-With the Rust tests in six parts on 2 cores each, 832 of 833 passed. `check_detects_a_skipped_sync` failed: the check reported no
-violation after 11 kills of all servers with that deliberate bug. The cause is not established, and the test is unchanged.
+- **Reserving twice the mean usage** takes 779 s, simulated, and 1.5 times 655 s. In a run of all other cases on shared cores under that
+  load, none failed because of it, so only those that measure time need the margin.
+- **16 cores for each of the 13 exclusive cases.** Ten use under three on average.
+- **16 cores for `silent_rack_fails_checkpoint`.** It failed in both loaded runs. On nine otherwise idle cores its puts took 15.9 s of
+  their 20 s: the failover of 999 servers is CPU-bound. It gets 32 cores, as it had before.
+- **Caching the workspace's crates.** Cargo compares their sources by modification time, so a shared target directory can pass a stale
+  build. Sources from the registry are immutable.
+- **One build for tests and product** would put deliberate bugs and Tokio's `test-util` into the tested product.
+- **The extension in the product's build** would leave `pip install` untested.
+- **Failing every expected failure that passes.** Four did not occur in the first run. Only deterministic ones fail then.
+
+## Do the race cases still detect their bugs?
+
+Eleven cases of races in c6b619c ran against that commit, with the new profile, tmpfs and core sets. Ten failed with their bugs' symptoms:
+`cross_group_write_observed_half_applied`, `rename_observed_half_applied`, `concurrent_makedirs_not_found`,
+`deleted_attempt_still_commits`, `paused_server_restores_pin`, `mount_open_during_replacement`, `mount_rename_succeeds_twice`,
+`mount_create_fails_with_stale_handle`, `mount_seek_end_is_stale` and `mount_signal_duplicates_append`.
+
+`own_background_commit_fences_beginning` passed. In all it failed in 3 of 4 runs on tmpfs, and in 3 of 3 on a disk, where it now runs.
