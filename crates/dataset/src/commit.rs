@@ -24,6 +24,7 @@ use crate::incremental::{
 };
 use crate::lifecycle::{LifecycleGuard, PromotionOutcome};
 use crate::names::AttemptId;
+use crate::readability::verify_readable;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
 use crate::write::{CloseSet, WriterTable, merge_records, sort_flush_records};
@@ -144,7 +145,9 @@ impl Ownership {
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
         lifecycle.wait_until(|state| state.try_start_verification(self.attempt)).await;
-        self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT).await?;
+        // The round above has ended, so the pool knows of every server that failed before it.
+        let readability = Box::pin(verify_readable(container, self.attempt, &candidate));
+        tokio::try_join!(self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT), readability)?;
         self.verify_no_accepted_loss()?;
         let promotion = container.promote_candidate(&candidate, self.attempt.into()).await;
         let outcome = match promotion {

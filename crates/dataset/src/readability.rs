@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochstore_client::{Container, ObjectId, ReadPosition, Result, Snapshot};
+use epochstore_client::{Container, Error, ObjectId, ReadPosition, Result, RetryTimer, Snapshot};
 use epochstore_protocol::CheckpointId;
 
 use crate::Run;
@@ -31,4 +31,27 @@ async fn list_objects(container: &Container, attempt: AttemptId, snapshot: &Snap
         objects.extend(arrays.iter().map(|array| array.get_object()));
     }
     Ok(objects)
+}
+
+/// Fails if a part of the attempt in `candidate` stays unreadable for the session's timeout. Servers that return sooner, as
+/// after a restart or a short partition, cost only time.
+pub(crate) async fn verify_readable(container: &Container, attempt: AttemptId, candidate: &Snapshot) -> Result<()> {
+    let session = container.get_pool().get_session();
+    let mut timer = RetryTimer::for_session(session);
+    loop {
+        let unreadable = container.find_unreadable_objects(&[candidate.epoch]).await?.remove(0);
+        if unreadable.is_empty() || unreadable.is_disjoint(&list_objects(container, attempt, candidate).await?) {
+            return Ok(());
+        }
+        if !timer.wait_for_retry().await {
+            let placement = session.get_placement();
+            let absent = placement.get_map().iter_servers().filter(|(_, entry)| !entry.is_reachable());
+            return Err(Error::DataUnreadable(format!(
+                "step {} cannot commit: some of its stripes have lost more fragments than they have parities, with \
+                 absent_servers={:?}. Write the checkpoint again, with every element of its incremental variables",
+                attempt.step,
+                Vec::from_iter(absent.map(|(server, _)| server.0))
+            )));
+        }
+    }
 }
