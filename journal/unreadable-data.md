@@ -1,0 +1,39 @@
+# Reporting unreadable data
+
+## Problem
+
+Beyond the redundancy, reads failed loudly, but two operations still reported success. `pool scrub` exited with 0 beside lost
+stripes. A commit succeeded after a rack and one more server had died during the checkpoint, because each write had been durable when
+it was acknowledged. Retention then counted that checkpoint, and the job learned of the loss only at its restart. `status` had one
+flag, and no command said what the stripes belonged to.
+
+## Options
+
+Only the last was built. The costs of the others are counts, not measurements.
+
+| option | why not |
+|---|---|
+| The commit fails if its pool map has three absent servers in one group. It needs no request. | It refuses a checkpoint that was written after those failures, and misses failed disks and known corruption. |
+| The commit reads `has_unreadable_stripes` per container. | One lost checkpoint or file would refuse all later checkpoints of its run, exactly when the job must write a new one. |
+| The commit looks up its own stripes. | 120 TB are 29 million stripes, in one process. |
+| Each leader maps its lost stripes to objects and epochs. | Chosen. |
+
+## Design
+
+`FindUnreadable` carries a list of epochs, and the reply names objects with ranges of that list. Its size therefore follows the count
+of objects, not of stripes or snapshots. The commit asks for its candidate's epoch, and compares the result with its own objects.
+`pool list-unreadable` asks for all snapshots and the latest state, and resolves the objects to names.
+
+Stripes share a few dozen holder lists, so a leader within the failure model answers without examining a stripe. Damage records
+are per stripe, and an erased disk has one for each of its stripes. The first design paged through them, which would have slowed every commit during
+a rebuild. The leader instead keeps the set of holders that any record names, and selects lists by that.
+
+The check follows the commit's last logged round, not beside it. That round needs every group's replicas, so it ends only once dead
+servers are marked down. It runs beside the verification of the candidate, and adds one unlogged request per group but no round trip.
+
+Three servers are also absent for a moment during a pool's start or a short partition. Failing at once would abort checkpoints that
+are intact a second later, so the commit waits for its timeout first.
+
+## Limits
+
+The answer is what the pool knows. Corruption that nothing has read, and a failure after the check, are not in it.
