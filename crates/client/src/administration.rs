@@ -1,21 +1,29 @@
 //! Changes to a pool's servers, quotas and credentials. All need an administrator credential.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_placement::choose_group_count;
+use epochstore_placement::{Placement, choose_group_count};
+use epochstore_protocol::timeouts::REVOCATION_TIMEOUT;
 use epochstore_protocol::{
     ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role, SERVER_COUNT_MAX,
     SERVER_COUNT_MIN, ServerId,
 };
-use epochstore_transport::{Connector, Credential, Payload, PoolFile};
+use epochstore_transport::{Connector, Credential, Payload, PoolFile, ReplyFuture};
+use futures::future::join_all;
 
 use crate::support::{RetryTimer, add_context, reject_reply, run_requests};
 use crate::{Error, Pool, Result};
 
-/// How long a revocation or a new quota waits for a server that the map lists as reachable.
+/// How long a new quota waits for a server that the map lists as reachable.
 const DISTRIBUTION_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+fn store_catalog(connector: &Connector, address: &str) -> ReplyFuture {
+    connector.send_request(address, &Request::Pool(PoolRequest::StoreCatalog), Payload::new())
+}
 
 impl Pool {
     /// Creates a pool on running servers that belong to none yet. Without `group_count`, it follows from the server
@@ -109,7 +117,7 @@ impl Pool {
         Ok(quotas.iter().map(|(&container, quota)| (container, quota.limit_bytes)).collect())
     }
 
-    /// Derives a credential from this connection's, and records it with `label` for [`Self::list_credentials`].
+    /// Derives a credential from this connection's, and registers it with `label`.
     pub async fn create_credential(
         &self,
         role: Role,
@@ -117,15 +125,16 @@ impl Pool {
         label: &str,
     ) -> Result<Credential> {
         let credential = self.get_session().get_credential().derive(role, expiry_unix_seconds)?;
-        let request = PoolRequest::RegisterCredential { claims: credential.claims, label: label.into() };
-        match self.get_session().call_pool(request).await? {
-            PoolReply::ContainerNonce(nonce) => Ok(credential.bind_to_container(nonce)),
-            PoolReply::Done => Ok(credential),
-            other => Err(reject_reply(other)),
-        }
+        self.register_credential(&credential, label).await.map(|()| credential)
     }
 
-    /// Lists the recorded and the revoked credentials.
+    /// Makes the servers accept `credential`. That of an administrator needs a connection with the server key.
+    pub async fn register_credential(&self, credential: &Credential, label: &str) -> Result<()> {
+        let (claims, issuer) = (credential.claims, credential.get_issuer());
+        self.update_service(PoolRequest::RegisterCredential { claims, issuer, label: label.into() }).await
+    }
+
+    /// Lists the registered and the revoked credentials.
     pub async fn list_credentials(&self) -> Result<CredentialListing> {
         match self.get_session().call_pool(PoolRequest::ListCredentials).await? {
             PoolReply::Credentials(listing) => Ok(listing),
@@ -133,34 +142,45 @@ impl Pool {
         }
     }
 
-    /// Makes every server refuse a credential, and returns when all that are reachable do.
+    /// Returns once no server serves a credential. That takes 21 s if any server of the pool does not answer.
     pub async fn revoke_credential(&self, credential: CredentialId) -> Result<()> {
         self.update_service(PoolRequest::RevokeCredential(credential)).await?;
-        self.distribute_catalog().await
+        // By then, a server without the revocation has no access lease.
+        let deadline = tokio::time::Instant::now() + REVOCATION_TIMEOUT;
+        let connector = Connector::new(self.get_session().get_credential().clone());
+        let confirm_server = |address: String| {
+            let connector = &connector;
+            async move {
+                while store_catalog(connector, &address).await.is_err() {
+                    tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+                }
+            }
+        };
+        let confirm_all_servers = async {
+            let Ok(placement) = self.fetch_current_placement().await else { return std::future::pending().await };
+            // A server that is down or excluded can still run and hold data.
+            join_all(placement.get_map().servers.iter().map(|entry| confirm_server(entry.address.clone()))).await;
+        };
+        let _ = tokio::time::timeout_at(deadline, confirm_all_servers).await;
+        Ok(())
+    }
+
+    /// The map of an idle connection lacks the servers that have joined since.
+    async fn fetch_current_placement(&self) -> Result<Arc<Placement>> {
+        let map_version = self.fetch_service_status().await?.map_version;
+        Ok(self.get_session().wait_for_map(map_version).await?)
     }
 
     /// Returns when every reachable server has stored the current catalog.
     async fn distribute_catalog(&self) -> Result<()> {
-        // The map of an idle connection lacks the servers that have joined since.
-        let fetch_placement = async {
-            let map_version = self.fetch_service_status().await?.map_version;
-            Ok(self.get_session().wait_for_map(map_version).await?)
-        };
-        let placement = match fetch_placement.await {
-            Ok(placement) => placement,
-            // The caller has revoked its own credential.
-            Err(Error::PermissionDenied(_)) => self.get_session().get_placement(),
-            Err(error) => {
-                return Err(Error::OutcomeUnknown(format!("the change is recorded, but servers may lack it: {error}")));
-            }
-        };
+        let placement = self.fetch_current_placement().await.map_err(|error| {
+            Error::OutcomeUnknown(format!("the change is recorded, but servers may lack it: {error}"))
+        })?;
         // A server that cannot answer is failing, and gets the catalog before it rejoins.
-        let request = Request::Pool(PoolRequest::StoreCatalog);
         let connector = Connector::new(self.get_session().get_credential().clone());
         let reachable = placement.get_map().servers.iter().filter(|entry| entry.is_reachable());
-        let replies =
-            Vec::from_iter(reachable.map(|entry| connector.send_request(&entry.address, &request, Payload::new())));
-        let _ = tokio::time::timeout(DISTRIBUTION_TIMEOUT, futures::future::join_all(replies)).await;
+        let replies = Vec::from_iter(reachable.map(|entry| store_catalog(&connector, &entry.address)));
+        let _ = tokio::time::timeout(DISTRIBUTION_TIMEOUT, join_all(replies)).await;
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use epochstore_transport::PoolFile;
 use tokio::time::{Instant, sleep};
 
 use crate::LocalCluster;
-use crate::files::{Manifest, lock_directory};
+use crate::files::{Manifest, SERVER_KEY_FILE_NAME, lock_directory};
 
 const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// The last connection attempt gets this long, so that it can report why it fails.
@@ -90,13 +90,23 @@ impl LocalCluster {
     async fn wait_for_pool(&self, manifest: &mut Manifest, awaited_indexes: &[usize], timeout: Duration) -> Result<()> {
         let start_time = Instant::now();
         let get_remaining_time = || timeout.saturating_sub(start_time.elapsed());
-        let pool_file = PoolFile::load(&self.get_pool_path())?;
+        let server_key = PoolFile::load(&self.directory.join(SERVER_KEY_FILE_NAME))?.credential;
+        let pool_file = PoolFile::add_public_key(&self.get_pool_path(), &server_key)?;
         if manifest.listed_server_count == 0 {
             Pool::format(pool_file.credential.clone(), self.list_new_servers(0)?, manifest.group_count, timeout)
                 .await?;
             self.record_listed_servers(manifest)?;
         }
-        let pool = wait_for_connection(&pool_file, get_remaining_time()).await?;
+        let pool = match wait_for_connection(&pool_file, get_remaining_time()).await {
+            // A pool from before disk format 3 has no register. A revoked credential cannot be registered.
+            Err(Error::PermissionDenied(_)) => {
+                let key_file = PoolFile { servers: pool_file.servers.clone(), credential: server_key };
+                let pool = wait_for_connection(&key_file, get_remaining_time()).await?;
+                pool.register_credential(&pool_file.credential, "").await?;
+                wait_for_connection(&pool_file, get_remaining_time()).await?
+            }
+            result => result?,
+        };
         if manifest.listed_server_count < self.get_server_count() {
             pool.extend(self.list_new_servers(manifest.listed_server_count)?).await?;
             self.record_listed_servers(manifest)?;

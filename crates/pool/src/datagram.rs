@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     ClockReading, Incarnation, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold, encode,
+    get_monotonic_time,
 };
 use epochstore_transport::resolve_address;
 use futures::FutureExt;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::access_lease::{self, LeaseGrant};
 use crate::detector::{self, DelaySamples, Report};
 use crate::format::has_pool_state;
 use crate::node::Node;
@@ -47,8 +49,8 @@ pub(crate) struct Datagram {
 pub(crate) enum Body {
     /// Ignored unless the receiver advertises `target`. `origin` is set if the sender relays the probe of another server.
     Ping { nonce: u64, target: String, origin: Option<SocketAddr> },
-    /// Echoes a `Ping`.
-    Acknowledgment { nonce: u64, origin: Option<SocketAddr> },
+    /// Echoes a `Ping`, and passes the sender's access lease on.
+    Acknowledgment { nonce: u64, origin: Option<SocketAddr>, grant: Option<LeaseGrant> },
     /// Asks the receiver to ping `target` and to pass the acknowledgment on.
     Relay { nonce: u64, target: String },
     /// The sender has a new map, catalog or leader.
@@ -69,8 +71,8 @@ pub(crate) enum Body {
 
 pub(crate) struct DatagramSocket {
     socket: UdpSocket,
-    /// The count of acknowledgments, by the nonce of each live `Probe`.
-    probes: Mutex<HashMap<u64, watch::Sender<u32>>>,
+    /// The creation time and the count of acknowledgments, by the nonce of each live `Probe`.
+    probes: Mutex<HashMap<u64, (Duration, watch::Sender<u32>)>>,
 }
 
 impl DatagramSocket {
@@ -97,7 +99,7 @@ impl<'a> Probe<'a> {
     pub fn new(node: &'a Arc<Node>) -> Self {
         let (sender, acknowledgment_count) = watch::channel(0);
         let nonce = rand::random();
-        node.socket.probes.lock().insert(nonce, sender);
+        node.socket.probes.lock().insert(nonce, (get_monotonic_time(), sender));
         Self { node, nonce, acknowledgment_count }
     }
 
@@ -210,7 +212,8 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         node.view.offer_leader(leader);
     }
     let send_acknowledgment = |address, nonce, origin| {
-        node.socket.send_bytes(&seal_body(node, Body::Acknowledgment { nonce, origin }), address);
+        let grant = access_lease::create_grant(node);
+        node.socket.send_bytes(&seal_body(node, Body::Acknowledgment { nonce, origin, grant }), address);
     };
     match body {
         Body::Ping { nonce, target, origin } if target == node.get_address() => {
@@ -218,9 +221,10 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         }
         Body::Ping { .. } => {}
         Body::LeaderQuery => send_acknowledgment(source, 0, None),
-        Body::Acknowledgment { nonce, origin: Some(origin) } => send_acknowledgment(origin, nonce, None),
-        Body::Acknowledgment { nonce, origin: None } => {
-            if let Some(count) = node.socket.probes.lock().get(&nonce) {
+        Body::Acknowledgment { nonce, origin: Some(origin), .. } => send_acknowledgment(origin, nonce, None),
+        Body::Acknowledgment { nonce, origin: None, grant } => {
+            if let Some((request_time, count)) = node.socket.probes.lock().get(&nonce) {
+                grant.into_iter().for_each(|grant| access_lease::handle_grant(node, *request_time, grant));
                 count.send_modify(|count| *count = count.saturating_add(1));
             }
             detector::check_incarnation(node, &sender, incarnation);

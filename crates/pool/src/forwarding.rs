@@ -11,6 +11,7 @@ use epochstore_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
+use crate::access_lease::renew_with_request;
 use crate::leader::HorizonLimits;
 use crate::leader_call::{RETRY_DELAY_MAX, call_leader};
 use crate::message::LeaderRequest;
@@ -65,7 +66,7 @@ pub(crate) async fn execute_request(
             Ok(PoolReply::Times(PoolTimes { pool_time, wall_time }))
         }
         PoolRequest::StoreCatalog => {
-            run_merged(node, MergeableRequest::Synchronize).await?;
+            synchronize_catalog(node).await?;
             run_with_timeout(DISK_STALL_TIMEOUT, store_changes(node)).await.map(|()| PoolReply::Done)
         }
         PoolRequest::ListContainers => read_catalog(node, caller, |catalog| Ok(catalog.list_containers())).await,
@@ -85,6 +86,11 @@ pub(crate) async fn execute_request(
     }
 }
 
+/// Returns once this server's catalog has every change that was committed before the call.
+pub(crate) async fn synchronize_catalog(node: &Arc<Node>) -> Result<()> {
+    renew_with_request(node, run_merged(node, MergeableRequest::Synchronize)).await.map(drop)
+}
+
 async fn run_merged(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
     let round = merge_request(node, request);
     // The margin lets a round's more specific error arrive first.
@@ -96,7 +102,7 @@ async fn read_catalog(
     caller: Caller,
     read: impl FnOnce(&VersionedCatalog) -> Result<PoolReply>,
 ) -> Result<PoolReply> {
-    run_merged(node, MergeableRequest::Synchronize).await?;
+    synchronize_catalog(node).await?;
     let catalog = &node.view.get_state().publication.catalog;
     caller.verify_not_revoked(catalog.get_catalog())?;
     read(catalog)

@@ -198,6 +198,16 @@ impl PoolNode {
         self.node.view.watch_catalog()
     }
 
+    /// Returns once the catalog has every change that was committed before the call, or `Unavailable` after some seconds.
+    pub async fn synchronize_catalog(&self) -> Result<()> {
+        self.run_task(|node| async move { forwarding::synchronize_catalog(&node).await }).await
+    }
+
+    /// Fails with `Unavailable` if the catalog may lack a revocation that has been reported as complete.
+    pub fn check_access_lease(&self) -> Result<()> {
+        crate::access_lease::check_lease(&self.node)
+    }
+
     /// Returns this server's stamp, or fails unless its catalog continues the one that a client has `known`.
     pub fn continue_history(&self, known: Option<HistoryStamp>) -> Result<HistoryStamp> {
         self.node.view.get_state().publication.get_history().continue_stamp(known)

@@ -4,6 +4,7 @@
 //! catalog current, probes other servers, and forwards requests to the pool service's leader. Five of the nodes are
 //! also Raft voters, which replicate a [`PoolState`]; the others hold no Raft state at all.
 
+mod access_lease;
 mod coalescer;
 mod datagram;
 mod detector;

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
-use epochstore_protocol::{Error, ReplicaSummary, Result, decode};
+use epochstore_protocol::{Error, ReplicaSummary, Result, decode, get_monotonic_time};
 use epochstore_transport::Connector;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+use crate::access_lease::{AccessLease, maintain_lease};
 use crate::coalescer::Coalescer;
 use crate::datagram::{self, DatagramSocket};
 use crate::detector::{self, Detector};
@@ -46,6 +47,7 @@ pub(crate) struct Node {
     /// The index replicas that this process has recovered.
     pub stored_replicas: OnceLock<Vec<ReplicaSummary>>,
     pub timekeeper: Timekeeper,
+    pub access_lease: RwLock<AccessLease>,
     pub voter: VoterSlot,
     /// That of the identity file, once this process has written it. Locked while the file is replaced.
     pub stored_origin: tokio::sync::Mutex<Option<Origin>>,
@@ -74,6 +76,7 @@ impl Node {
             get_index_bytes: OnceLock::new(),
             stored_replicas: OnceLock::new(),
             timekeeper: Timekeeper::default(),
+            access_lease: RwLock::default(),
             voter: VoterSlot::default(),
             stored_origin: tokio::sync::Mutex::default(),
             newer_peer: watch::Sender::default(),
@@ -86,6 +89,7 @@ impl Node {
     }
 
     pub fn spawn_tasks(self: &Arc<Self>, receiver: tokio::net::UdpSocket) {
+        self.spawn_critical_task(maintain_lease(self.clone(), get_monotonic_time()));
         self.spawn_critical_task(datagram::receive_datagrams(self.clone(), receiver));
         self.spawn_critical_task(dissemination::announce_changes(self.clone()));
         self.spawn_critical_task(dissemination::fetch_updates(self.clone()));

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use container_map::ContainerMap;
 pub use snapshot_kind::*;
 
-use crate::{CatalogVersion, ContainerId, CredentialId, CredentialRecord, Epoch, Quota, Redundancy};
+use crate::{CatalogVersion, Claims, ContainerId, CredentialId, CredentialRecord, Epoch, Quota, Redundancy};
 
 /// Upper bound of the length of a container, snapshot or array name.
 pub const NAME_BYTES_MAX: usize = 1024;
@@ -131,16 +131,12 @@ pub struct Catalog {
     /// The registered credentials. They are stored separately too.
     #[serde(skip)]
     pub credentials: Arc<BTreeMap<CredentialId, CredentialRecord>>,
-    /// See [`Self::get_container_nonce`]. They are stored separately too.
-    #[serde(skip)]
-    pub container_nonces: Arc<BTreeMap<ContainerId, u64>>,
 }
 
 impl Catalog {
-    /// Returns a random value that tells `container`, if it exists, from a lost one with the same id. It is 0 for a
-    /// container from before disk format 5.
-    pub fn get_container_nonce(&self, container: ContainerId) -> Option<u64> {
-        self.containers.contains_key(&container).then(|| self.container_nonces.get(&container).copied().unwrap_or(0))
+    /// Returns whether the register has exactly this credential. Servers accept no other.
+    pub fn is_registered(&self, claims: &Claims, issuer: Option<CredentialId>) -> bool {
+        self.credentials.get(&claims.id).is_some_and(|record| (&record.claims, record.issuer) == (claims, issuer))
     }
 
     /// Returns whether `container` existed and was deleted. An id above `last_container` may be newer than this copy.

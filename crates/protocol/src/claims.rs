@@ -33,13 +33,21 @@ pub struct Claims {
 }
 
 impl Claims {
+    /// Returns the remedy for a credential that is not registered, or whose file has no public key.
+    pub fn describe_registration(&self) -> &'static str {
+        match self.role {
+            Role::Server | Role::Administrator => "run `epochstore credential register FILE --pool server-key.toml`",
+            Role::ReadWrite(_) | Role::ReadOnly(_) => "an administrator must run `epochstore credential register FILE`",
+        }
+    }
+
     /// Returns the answer to a container credential that opens another name, whether or not that name exists.
     pub fn make_name_refusal(&self) -> Error {
         Error::PermissionDenied(format!("credential {} is limited to a container with another name", self.id))
     }
 }
 
-/// What the pool service knows about an issued credential. Authentication does not depend on it.
+/// An entry of the register. Servers refuse a credential that has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CredentialRecord {
     /// The id, the rights and the expiry.

@@ -233,9 +233,8 @@ pub enum PoolRequest {
     },
     /// Answered by `Ticket`. Servers merge concurrent requests along a tree, so those may get the same one.
     DrawTicket,
-    /// Records a credential that the sender has derived or holds. Answered by `ContainerNonce`, or without an existing
-    /// container by `Done`, also if its id is recorded already.
-    RegisterCredential {
+    /// `RegisterCredential` in logs of disk formats 3 to 5. The sender has derived the credential, or holds it.
+    RecordCredential {
         /// The credential.
         claims: Claims,
         /// See [`CredentialRecord::label`].
@@ -298,6 +297,15 @@ pub enum PoolRequest {
     GetTimes,
     /// Makes the catalog's usage of a container's quota the exact sum of the groups' reports. Answered by `Done`.
     PublishUsage(ContainerId),
+    /// Makes the servers accept a credential. Answered by `Done`, also if it is registered already.
+    RegisterCredential {
+        /// The credential.
+        claims: Claims,
+        /// See [`CredentialRecord::issuer`].
+        issuer: Option<CredentialId>,
+        /// See [`CredentialRecord::label`].
+        label: String,
+    },
 }
 
 /// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.
@@ -389,8 +397,6 @@ pub enum PoolReply {
     LogPositionsRecorded(Vec<LogPositionReport>),
     /// The highest reported log position of each group, or 0, in request order.
     LogPositions(Vec<(GroupId, u64)>),
-    /// See `Catalog::get_container_nonce`.
-    ContainerNonce(u64),
     /// The times.
     Times(PoolTimes),
 }

@@ -49,6 +49,13 @@ pub const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Upper bound of the time that one request to the pool service takes, retries included.
 pub const POOL_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
+// A server may have missed a revocation.
+const _: () = assert!(is_ascending(&[POOL_REQUEST_TIMEOUT, ACCESS_LEASE_DURATION, REVOCATION_TIMEOUT]));
+/// A server serves clients for this long after the pool service has last confirmed that it knows all revocations.
+pub const ACCESS_LEASE_DURATION: Duration = Duration::from_secs(20);
+/// This long after a revocation, all leases from before it have expired, if the clocks' rates differ by under 5%.
+pub const REVOCATION_TIMEOUT: Duration = Duration::from_secs(21);
+
 // A disk stalls.
 const _: () = assert!(is_ascending(&[HEALTHY_DISK_STALL_MAX, DISK_STALL_TIMEOUT, DEVICE_FAILURE_TIMEOUT]));
 /// A server asks for readmission only while its disk stall is below this.

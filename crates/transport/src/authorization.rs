@@ -169,6 +169,7 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::GetConfigurations(_) => ("reading group configurations", Right::Administer),
         PoolRequest::SwapConfigurations(_) => ("swapping group configurations", Right::Serve),
         PoolRequest::RegisterCredential { .. } => ("registering a credential", Right::Administer),
+        PoolRequest::RecordCredential { .. } => ("a log entry of an earlier release", Right::Serve),
         PoolRequest::ListCredentials => ("listing credentials", Right::Administer),
         PoolRequest::RevokeCredential(_) => ("revoking a credential", Right::Administer),
     }

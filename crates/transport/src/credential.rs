@@ -4,15 +4,13 @@
 //! recompute any secret from the public claims alone, with no table and no request to another server.
 
 use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, draw_random_bytes, encode};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-
-use crate::signature::share_public_key;
 
 pub(crate) const SECRET_BYTES: usize = 32;
 const DATAGRAM_TAG_BYTES: usize = 16;
@@ -60,7 +58,7 @@ pub(crate) struct Identity {
     pub(crate) claims: Claims,
     /// The administrator that derived the credential. `None` means the root key.
     pub(crate) issuer: Option<Claims>,
-    /// See [`Credential::bind_to_container`].
+    /// Release 0.5.0 mixed it into the secrets of container credentials. It has no other effect.
     pub(crate) container_nonce: Option<u64>,
 }
 
@@ -96,8 +94,8 @@ pub struct Credential {
     pub(crate) issuer: Option<Claims>,
     pub(crate) container_nonce: Option<u64>,
     pub(crate) secret: Secret,
-    /// Verifies the servers' signatures. Clones share it, so all keep the key from the first handshake of any.
-    pub(crate) public_key: Arc<OnceLock<VerifyingKey>>,
+    /// Verifies the servers' signatures.
+    pub(crate) public_key: Arc<VerifyingKey>,
 }
 
 impl fmt::Debug for Credential {
@@ -111,16 +109,12 @@ impl Credential {
     pub fn generate_pool() -> Self {
         let pool = PoolId(u128::from_le_bytes(generate_random_bytes()));
         let claims = Claims { pool, id: generate_credential_id(), role: Role::Server, expiry_unix_seconds: None };
-        Self {
-            claims,
-            issuer: None,
-            container_nonce: None,
-            secret: Secret(generate_random_bytes()),
-            public_key: Arc::default(),
-        }
+        let secret = Secret(generate_random_bytes());
+        let public_key = Arc::new(secret.derive_signing_key().verifying_key());
+        Self { claims, issuer: None, container_nonce: None, secret, public_key }
     }
 
-    /// Returns a new credential with fewer rights, without contacting the pool.
+    /// Returns a new credential with fewer rights, without contacting the pool. Servers refuse it until it is registered.
     ///
     /// A server derives administrator and container credentials. An administrator derives container credentials, which
     /// also end when the administrator's credential expires or is revoked.
@@ -133,10 +127,9 @@ impl Credential {
         })
     }
 
-    /// Returns a credential that servers refuse if its container has another nonce. `self` must be a result of
-    /// [`Self::derive`]. After a restore or a second format, a new container can have the id of a lost one.
-    pub fn bind_to_container(self, container_nonce: u64) -> Self {
-        Self { container_nonce: Some(container_nonce), secret: self.secret.bind_to_container(container_nonce), ..self }
+    /// Returns the administrator credential that derived this one, or `None` if the root key did.
+    pub fn get_issuer(&self) -> Option<CredentialId> {
+        self.issuer.map(|issuer| issuer.id)
     }
 
     /// Returns `bytes` followed by a tag that only servers of this pool can compute.
@@ -192,7 +185,7 @@ impl Credential {
             claims,
             issuer,
             container_nonce: None,
-            public_key: share_public_key(self.get_public_key()),
+            public_key: self.public_key.clone(),
             secret: Secret(self.secret.compute_tag(Purpose::Derivation, &encode(&claims))),
         })
     }

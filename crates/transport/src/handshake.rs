@@ -301,33 +301,21 @@ mod tests {
         for is_key_in_file in [true, false] {
             let text = std::fs::read_to_string(&path).unwrap();
             std::fs::write(&path, if is_key_in_file { text } else { text.replace("public_key =", "#") }).unwrap();
-            let administrator = crate::PoolFile::load(&path).unwrap().credential;
-            assert_eq!(administrator.get_public_key().is_some(), is_key_in_file);
             if !is_key_in_file {
-                connect_to_holder(&administrator.clone(), Some(root.derive_signing_key())).await.unwrap();
+                let error = crate::PoolFile::load(&path).unwrap_err().to_string();
+                assert!(error.contains("no `public_key`") && error.contains("credential register"), "{error}");
+                crate::PoolFile::add_public_key(&path, &Credential::generate_pool()).unwrap_err();
+                crate::PoolFile::add_public_key(&path, &root).unwrap();
             }
+            let administrator = crate::PoolFile::load(&path).unwrap().credential;
             let reader = administrator.derive(Role::ReadOnly(epochstore_protocol::ContainerId(1)), None).unwrap();
             for credential in [administrator, reader] {
-                for signing_key in [None, Some(credential.derive_signing_key())] {
+                for signing_key in [None, Some(credential.secret.derive_signing_key())] {
                     let result = connect_to_holder(&credential, signing_key).await;
                     assert!(matches!(result, Err(Error::PermissionDenied(_))), "{result:?}");
                 }
-                connect_to_holder(&credential, Some(root.derive_signing_key())).await.unwrap();
+                connect_to_holder(&credential, Some(root.secret.derive_signing_key())).await.unwrap();
             }
         }
-    }
-
-    /// An expected failure: see docs/known-issues.md.
-    #[tokio::test]
-    #[should_panic(expected = "the client accepted a server without the pool's signing key")]
-    async fn pool_file_without_public_key_detects_impersonation() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("pool.toml");
-        let credential = Credential::generate_pool().derive(Role::Administrator, None).unwrap();
-        crate::PoolFile { servers: Vec::new(), credential }.save(&path).unwrap();
-        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("public_key =", "#")).unwrap();
-        let credential = crate::PoolFile::load(&path).unwrap().credential;
-        let result = connect_to_holder(&credential, Some(credential.derive_signing_key())).await;
-        assert!(result.is_err(), "the client accepted a server without the pool's signing key");
     }
 }

@@ -1,7 +1,8 @@
 //! The TOML file that names a pool: seed addresses and one credential.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
 use ed25519_dalek::VerifyingKey;
@@ -10,7 +11,6 @@ use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Resu
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Credential, SECRET_BYTES, Secret};
-use crate::signature::share_public_key;
 
 /// Longer files are refused. This holds the addresses of the largest pool.
 const POOL_FILE_BYTES_MAX: u64 = 4 << 20;
@@ -59,6 +59,26 @@ enum RoleName {
 impl PoolFile {
     /// Reads a pool file. Errors name the key or line, and never quote the secret.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::read_file(path, None)
+    }
+
+    /// Like [`Self::load`], for a file of the pool of `trusted`, whose public key it gets if it has none.
+    pub fn load_with_public_key(path: &Path, trusted: &Credential) -> Result<Self> {
+        Self::read_file(path, Some(trusted))
+    }
+
+    /// Like [`Self::load_with_public_key`], and stores the key in a file that lacks it. The file keeps its owner and mode.
+    pub fn add_public_key(path: &Path, trusted: &Credential) -> Result<Self> {
+        let pool_file = Self::load_with_public_key(path, trusted)?;
+        if Self::load(path).is_err() {
+            let text = pool_file.encode_text(path)?;
+            let replace_file = || replace_file(&path.canonicalize()?, text.as_bytes(), Some(path.metadata()?));
+            replace_file().map_err(|error| describe_io_error("add `public_key` to pool file", path, error))?;
+        }
+        Ok(pool_file)
+    }
+
+    fn read_file(path: &Path, trusted: Option<&Credential>) -> Result<Self> {
         let mut text = String::new();
         File::open(path)
             .and_then(|file| DecodeReaderBytes::new(file).take(POOL_FILE_BYTES_MAX + 1).read_to_string(&mut text))
@@ -66,7 +86,7 @@ impl PoolFile {
                 io::ErrorKind::NotFound => Error::NotFound(format!("pool file {}", path.display())),
                 _ => describe_io_error("read pool file", path, error),
             })?;
-        Self::parse_text(&text)
+        Self::parse_text(&text, trusted)
             .map_err(|reason| Error::InvalidArgument(format!("pool file {}: {reason}", path.display())))
     }
 
@@ -81,22 +101,26 @@ impl PoolFile {
 
     /// Writes the file atomically and durably, with mode 0600.
     pub fn save(&self, path: &Path) -> Result<()> {
+        write_private_file(path, self.encode_text(path)?.as_bytes())
+            .map_err(|error| describe_io_error("write pool file", path, error))
+    }
+
+    fn encode_text(&self, path: &Path) -> Result<String> {
         let document = Document {
             pool: self.credential.claims.pool.to_string(),
             servers: self.servers.clone(),
             secret: hex::encode(self.credential.secret.0),
             container_nonce: self.credential.container_nonce.map(|nonce| hex::encode(nonce.to_be_bytes())),
-            public_key: self.credential.get_public_key().map(hex::encode),
+            public_key: Some(hex::encode(*self.credential.public_key)),
             credential: ClaimsTable::new(self.credential.claims),
             issuer: self.credential.issuer.map(ClaimsTable::new),
         };
         let text = toml::to_string_pretty(&document)
             .map_err(|error| Error::InvalidArgument(format!("cannot encode pool file {}: {error}", path.display())))?;
-        write_private_file(path, [POOL_FILE_COMMENT, &text].concat().as_bytes())
-            .map_err(|error| describe_io_error("write pool file", path, error))
+        Ok([POOL_FILE_COMMENT, &text].concat())
     }
 
-    fn parse_text(text: &str) -> Result<Self, String> {
+    fn parse_text(text: &str, trusted: Option<&Credential>) -> Result<Self, String> {
         if text.len() as u64 > POOL_FILE_BYTES_MAX {
             return Err(format!("the file exceeds {POOL_FILE_BYTES_MAX} bytes"));
         }
@@ -109,13 +133,25 @@ impl PoolFile {
         let pool = PoolId(u128::from_be_bytes(parse_hexadecimal("pool", &document.pool)?));
         let nonce_bytes =
             document.container_nonce.map(|text| parse_hexadecimal("container_nonce", &text)).transpose()?;
-        let credential = Credential {
-            container_nonce: nonce_bytes.map(u64::from_be_bytes),
-            claims: document.credential.parse_claims(pool)?,
-            issuer: document.issuer.map(|issuer| issuer.parse_claims(pool)).transpose()?,
-            secret: Secret(parse_hexadecimal::<SECRET_BYTES>("secret", &document.secret)?),
-            public_key: share_public_key(document.public_key.as_deref().map(parse_public_key).transpose()?),
+        if let Some(expected) = trusted.map(|trusted| trusted.claims.pool).filter(|&expected| expected != pool) {
+            return Err(format!("it belongs to pool {pool}, but the credential in use belongs to pool {expected}"));
+        }
+        let claims = document.credential.parse_claims(pool)?;
+        let issuer = document.issuer.map(|issuer| issuer.parse_claims(pool)).transpose()?;
+        let secret = Secret(parse_hexadecimal::<SECRET_BYTES>("secret", &document.secret)?);
+        let public_key = match (&document.public_key, trusted) {
+            _ if claims.role == Role::Server => secret.derive_signing_key().verifying_key().into(),
+            (Some(text), _) => parse_public_key(text)?.into(),
+            (None, Some(trusted)) => trusted.public_key.clone(),
+            (None, None) => {
+                return Err(format!(
+                    "it has no `public_key` to verify the servers; {}",
+                    claims.describe_registration()
+                ));
+            }
         };
+        let credential =
+            Credential { claims, issuer, container_nonce: nonce_bytes.map(u64::from_be_bytes), secret, public_key };
         Ok(Self { servers: document.servers, credential })
     }
 }
@@ -157,6 +193,11 @@ fn parse_hexadecimal<const LENGTH: usize>(key: &str, text: &str) -> Result<[u8; 
 
 /// Replaces the file at `path` atomically and durably, with mode 0600.
 pub fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_file(path, bytes, None)
+}
+
+/// The new file gets the owner and the mode in `metadata`.
+fn replace_file(path: &Path, bytes: &[u8], metadata: Option<Metadata>) -> io::Result<()> {
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         return Err(io::Error::other("the path exists and is not a regular file"));
     }
@@ -164,6 +205,10 @@ pub fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     // A temporary file is created with mode 0600, so the secret is never readable by other users.
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(bytes)?;
+    if let Some(metadata) = metadata {
+        fchown(file.as_file(), Some(metadata.uid()), Some(metadata.gid()))?;
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()

@@ -56,7 +56,7 @@ const CLIENT_LINK_WEIGHTS: LinkWeights = LinkWeights { ingress: 1, egress: 4 };
 pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, service: Arc<S>) {
     let open_file_limit = get_open_file_limit();
     let server = Arc::new(Server {
-        signing_key: credential.derive_signing_key(),
+        signing_key: credential.secret.derive_signing_key(),
         credential,
         service,
         listen_time: Instant::now(),

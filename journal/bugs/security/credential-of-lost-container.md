@@ -7,14 +7,9 @@ repeats after a restore. It was calculated, not observed.
 
 **Cause.** A credential named its container only by the 32-bit id.
 
-**Fix.** A container has a random 64-bit nonce, the id of the branch that created it. `credential create` mixes it into the
-secret, and servers compare it at every request. A server whose catalog does not have the container yet answers only lookups.
+**Fix.** Servers accept only [registered credentials](../../credential-register.md), and a restore loses the entry together with the container.
 
 **Rejected.** Ids that never repeat need state that survives the restore. Wider ids change every stored fragment and index.
-Refusing all unregistered credentials breaks programs that derive their own.
+Release 0.5.0 compared a random nonce of the container, which credentials of 0.4.0 and of `Credential::derive` lacked.
 
-**Cost.** One lookup per request. A lost container's credential gets `Unavailable` for anything but an open until the ids pass
-its own. Credentials of 0.4.0, and those of `Credential::derive`, have no nonce and keep the old chance.
-
-**Tests.** `credential_of_a_lost_container_does_not_reach_a_new_one_with_its_id`.
-`derived_credential_does_not_reach_a_later_container` is expected to fail.
+**Test.** `derived_credential_does_not_reach_a_later_container`.

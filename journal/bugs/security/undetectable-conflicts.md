@@ -1,4 +1,4 @@
-# Five wrong results that come from missing information (open)
+# Wrong results that come from missing information (open)
 
 **Found** by a model, as a tester. The manual described them, and the known issues did not.
 
@@ -6,15 +6,8 @@
 |---|---|---|
 | An unidentified transfer on a mount is atomic only per 256 pages, as is a read that outlasts the history window. | FUSE omits the call's length, and sends a request only after the previous reply. The first request's epoch can be reclaimed by then. | `mount_unidentified_transfers_are_wrong`, `mount_read_outlasts_history_window` |
 | An unidentified `RWF_NOAPPEND` is ignored, and a `rename` can succeed on two hosts. | FUSE omits the flag. The kernel [completes that rename](../mount/mount-renames.md) without a request. | the same case, and `mount_unidentified_rename_succeeds_twice` |
-| A server that is cut off serves reads to a revoked credential. | It cannot learn the revocation. A fix needs a [lease for serving](#a-lease-for-serving). | `partitioned_server_serves_revoked_credential` |
 | `pool recover` undoes a change without notice. | No remaining server has a trace of it, so their state [equals that without the change](../recovery/traceless-recovery.md). | `recover_undoes_traceless_revocation` |
 | A get into `cells%salinity` with `memory_start` undoes another thread's changes. | The caller's compiled code copies a temporary back after the call. | `fortran_component_get_undoes_other_thread` |
-
-## A lease for serving
-
-A server that is cut off receives the same messages with and without the revocation. So it would have to refuse every client after some time, and
-`credential revoke` would have to wait that long. Probes cannot renew such a lease, because two servers that are cut off together answer each other.
-Only a majority of the voters can, and then an outage of the pool service stops all reads, which now do not contact it. This was not implemented.
 
 ## Dummy arguments for a component
 

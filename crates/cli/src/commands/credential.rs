@@ -1,4 +1,4 @@
-//! `credential`: creation, listing and revocation.
+//! `credential`: creation, registration, listing and revocation.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,6 +16,14 @@ use crate::values::parse_duration;
 pub enum Command {
     /// Write a pool file with a new credential, and print its id
     Create(CreateArguments),
+    /// Make the servers accept an existing pool file, and add `public_key` to it if it has none
+    Register {
+        /// The pool file. If it is an administrator's, --pool must name the server key file
+        file: PathBuf,
+        /// Names the holder in `credential list` and in the audit records
+        #[arg(long, value_name = "TEXT")]
+        label: Option<String>,
+    },
     /// List the credentials, oldest first
     List,
     /// Make every server refuse a credential, and all credentials derived from it
@@ -51,6 +59,7 @@ pub struct CreateArguments {
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
         Command::Create(arguments) => create_credential(context, arguments).await,
+        Command::Register { file, label } => register_credential(context, &file, &label.unwrap_or_default()).await,
         Command::List => print_credentials(context).await,
         Command::Revoke { credential } => {
             let id = resolve_credential(context, &credential)?;
@@ -91,6 +100,22 @@ async fn create_credential(context: &Context, arguments: CreateArguments) -> Res
         let _ = pool.revoke_credential(id).await;
         return Err(error.into());
     }
+    print_line(id)
+}
+
+async fn register_credential(context: &Context, path: &Path, label: &str) -> Result<()> {
+    let own_file = context.load_key_file()?;
+    // This needs no server, so a registered file becomes usable even while the pool service is down.
+    let credential = PoolFile::add_public_key(path, &own_file.credential)?.credential;
+    let pool = Pool::connect_with(own_file, SessionOptions::default()).await?;
+    let id = credential.claims.id;
+    if let Role::ReadOnly(container) | Role::ReadWrite(container) = credential.claims.role {
+        let record = pool.list_containers().await?.into_iter().find(|record| record.id == container);
+        let record =
+            record.with_context(|| format!("credential {id} is for container id {container}, which does not exist"))?;
+        context.confirm_action(&format!("Give credential {id} access to container {:?}", record.name))?;
+    }
+    pool.register_credential(&credential, label).await?;
     print_line(id)
 }
 
@@ -141,11 +166,9 @@ fn resolve_credential(context: &Context, text: &str) -> Result<CredentialId> {
     if let Some(id) = u64::from_str_radix(text, 16).ok().map(CredentialId).filter(|id| id.to_string() == text) {
         return Ok(id);
     }
-    let pool_file = PoolFile::load(Path::new(text));
+    let pool_file = PoolFile::load_with_public_key(Path::new(text), &context.load_pool_file()?.credential);
     let claims =
         pool_file.context("expected a credential id of 16 hexadecimal digits, or a pool file")?.credential.claims;
     ensure!(claims.role != Role::Server, "{text} holds the server key, which cannot be revoked");
-    let pool = context.load_pool_file()?.credential.claims.pool;
-    ensure!(claims.pool == pool, "{text} belongs to pool {}, but --pool names pool {pool}", claims.pool);
     Ok(claims.id)
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use epochstore_client::{KeyRange, Pool, PoolFile, ReadPosition};
 use epochstore_dataset::{CheckpointSelector, Run};
 use epochstore_protocol::*;
-use epochstore_transport::{Connector, Payload};
+use epochstore_transport::{Connector, Credential, Payload};
 use futures::StreamExt;
 
 use crate::start_cluster;
@@ -13,7 +13,8 @@ use crate::start_cluster;
 const LIFETIME: Duration = Duration::from_secs(3600);
 
 pub async fn connect_with_role(administrator: &PoolFile, role: Role) -> Pool {
-    let credential = administrator.credential.derive(role, None).unwrap();
+    let issuer = Pool::connect_with(administrator.clone(), Default::default()).await.unwrap();
+    let credential = issuer.create_credential(role, None, "").await.unwrap();
     Pool::connect_with(PoolFile { servers: administrator.servers.clone(), credential }, Default::default())
         .await
         .unwrap()
@@ -157,39 +158,8 @@ async fn run_commits_and_opens_after_a_reader_has_taken_every_lease() {
     }
 }
 
+/// As after a restore, the credential predates the container with its id.
 #[tokio::test]
-async fn credential_of_a_lost_container_does_not_reach_a_new_one_with_its_id() {
-    let cluster = start_cluster(5);
-    let PoolFile { servers, credential: issuer } = PoolFile::load(&cluster.get_pool_path()).unwrap();
-    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
-    let role = Role::ReadWrite(administrator.create_container("storm", Default::default()).await.unwrap().get_id());
-    let path = cluster.get_pool_path().with_file_name("writer.toml");
-    let open_container = async || Pool::connect(&path).await?.open_container("storm").await.map(drop);
-    let save_credential = |credential| PoolFile { servers: servers.clone(), credential }.save(&path).unwrap();
-    let read_nonce_line = || {
-        std::fs::read_to_string(&path)
-            .unwrap()
-            .lines()
-            .find(|line| line.starts_with("container_nonce"))
-            .unwrap()
-            .to_owned()
-    };
-    save_credential(administrator.create_credential(role, None, "").await.unwrap());
-    open_container().await.unwrap();
-    let current_line = read_nonce_line();
-
-    save_credential(issuer.derive(role, None).unwrap().bind_to_container(1));
-    let (text, lost_line) = (std::fs::read_to_string(&path).unwrap(), read_nonce_line());
-    for line in [&lost_line, &current_line, ""] {
-        std::fs::write(&path, text.replace(&lost_line, line)).unwrap();
-        let result = open_container().await;
-        assert!(matches!(result, Err(epochstore_client::Error::PermissionDenied(_))), "{line}: {result:?}");
-    }
-}
-
-/// An expected failure: see docs/known-issues.md. As after a restore, the credential predates the container with its id.
-#[tokio::test]
-#[should_panic(expected = "a credential without a container nonce opened a later container")]
 async fn derived_credential_does_not_reach_a_later_container() {
     let cluster = start_cluster(5);
     let PoolFile { servers, credential: issuer } = PoolFile::load(&cluster.get_pool_path()).unwrap();
@@ -200,7 +170,7 @@ async fn derived_credential_does_not_reach_a_later_container() {
     PoolFile { servers, credential: issuer.derive(Role::ReadWrite(next_id), None).unwrap() }.save(&path).unwrap();
     assert_eq!(administrator.create_container("storm", Default::default()).await.unwrap().get_id(), next_id);
     let result = async { Pool::connect(&path).await?.open_container("storm").await }.await;
-    assert!(result.is_err(), "a credential without a container nonce opened a later container");
+    assert!(matches!(result, Err(epochstore_client::Error::PermissionDenied(_))), "{:?}", result.map(drop));
 }
 
 /// An expected failure: see docs/known-issues.md.
@@ -225,18 +195,42 @@ async fn reader_does_not_move_epochs_of_another_container() {
 }
 
 #[tokio::test]
-async fn unregistered_credential_is_listed_after_its_first_use() {
+async fn every_server_accepts_exactly_the_registered_credentials() {
     let cluster = start_cluster(5);
-    let pool_file = PoolFile::load(&cluster.get_pool_path()).unwrap();
+    let PoolFile { servers, credential: issuer } = PoolFile::load(&cluster.get_pool_path()).unwrap();
     let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let root = Pool::connect(&cluster.get_pool_path().with_file_name("server-key.toml")).await.unwrap();
+    let count_refusals = async |credential: &Credential, expected: &str| {
+        let request = Request::GetMap { known_version: MapVersion(0), minimum_version: MapVersion(0) };
+        let connector = Connector::new(credential.clone());
+        let replies = servers.iter().map(|address| connector.send_request(address, &request, Payload::new()));
+        let errors = Vec::from_iter(futures::future::join_all(replies).await.into_iter().filter_map(Result::err));
+        let is_expected = |error: &Error| matches!(error, Error::PermissionDenied(reason) if reason.contains(expected));
+        assert!(errors.iter().all(is_expected), "{errors:?}");
+        errors.len()
+    };
+
+    // Neither a repeated format nor another administrator registers an administrator credential.
+    let second = root.get_session().get_credential().derive(Role::Administrator, None).unwrap();
+    let new_servers = servers.iter().map(|address| NewServer { address: address.clone(), fault_domain: String::new() });
+    let group_count = administrator.get_session().get_placement().get_map().parameters.group_count;
+    Pool::format(second.clone(), new_servers.collect(), Some(group_count), LIFETIME).await.unwrap();
+    administrator.register_credential(&second, "").await.unwrap_err();
+    assert_eq!(count_refusals(&second, "credential register").await, 5);
+    root.register_credential(&second, "").await.unwrap();
+    assert_eq!(count_refusals(&second, "").await, 0);
+
     let role = Role::ReadOnly(administrator.create_container("storm", Default::default()).await.unwrap().get_id());
-    let reader = connect_with_role(&pool_file, role).await;
-    reader.open_container("storm").await.unwrap();
+    let reader = issuer.derive(role, None).unwrap();
+    assert_eq!(count_refusals(&reader, "credential register").await, 5);
+    root.register_credential(&reader, "").await.unwrap();
+    assert_eq!(count_refusals(&reader, "").await, 0);
     let record = administrator.list_credentials().await.unwrap().records.pop().unwrap();
-    assert_eq!(
-        (record.claims, record.issuer),
-        (reader.get_session().get_credential().claims, Some(pool_file.credential.claims.id))
-    );
+    assert_eq!((record.claims, record.issuer), (reader.claims, Some(issuer.claims.id)));
+
+    administrator.revoke_credential(reader.claims.id).await.unwrap();
+    administrator.register_credential(&reader, "").await.unwrap_err();
+    assert_eq!(count_refusals(&reader, "was revoked").await, 5);
 }
 
 #[tokio::test]

@@ -37,7 +37,7 @@ async fn clock_steps_shorten_no_snapshot_lifetime_history_window_or_credential()
     let options = ContainerOptions { history_window: HOUR, ..ContainerOptions::default() };
     let role = Role::ReadWrite(pool.create_container("run", options).await.unwrap().get_id());
     let mut pool_file = PoolFile::load(&cluster.get_pool_path()).unwrap();
-    pool_file.credential = pool_file.credential.derive(role, Some((get_unix_time() + HOUR).as_secs())).unwrap();
+    pool_file.credential = pool.create_credential(role, Some((get_unix_time() + HOUR).as_secs()), "").await.unwrap();
     let job = Pool::connect_with(pool_file, Default::default()).await.unwrap();
     let container = job.open_container("run").await.unwrap();
     let array = container.open_or_create_byte_array("data").await.unwrap();

@@ -35,11 +35,11 @@ use crate::datagram::{Body, Probe, send_to_all};
 use crate::format::has_pool_state;
 use crate::node::Node;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A probe that is unanswered for this long starts an investigation.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 /// A random server is probed once per this many intervals.
-const RANDOM_PROBE_TICK_COUNT: u64 = 4;
+pub(crate) const RANDOM_PROBE_TICK_COUNT: u64 = 4;
 /// A voter probes the leader once per this many intervals, in case the leader's predecessor is cut off with it.
 const LEADER_PROBE_TICK_COUNT: u64 = 8;
 /// For this long after its own start, a server does not suspect the instances from before: the whole pool may be

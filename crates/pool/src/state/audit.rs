@@ -45,12 +45,14 @@ impl PoolState {
                 (action, get_name(&container), Some(marker.format_name(id)))
             }
             // A container credential that registers itself was created earlier.
-            PoolRequest::RegisterCredential { claims, .. }
+            PoolRequest::RecordCredential { claims, .. }
                 if claims.id == caller.credential && claims.role != Role::Administrator =>
             {
                 return None;
             }
-            PoolRequest::RegisterCredential { claims, .. } if !catalog.credentials.contains_key(&claims.id) => {
+            PoolRequest::RecordCredential { claims, .. } | PoolRequest::RegisterCredential { claims, .. }
+                if !catalog.credentials.contains_key(&claims.id) =>
+            {
                 let (action, container) = match &claims.role {
                     Role::ReadOnly(container) => ("create_read_only_credential", get_name(container)),
                     Role::ReadWrite(container) => ("create_read_write_credential", get_name(container)),

@@ -26,7 +26,7 @@ impl Caller {
     }
 
     /// Repeats the check of the server that received the request, whose catalog can be older than `catalog`.
-    pub(crate) fn verify_not_revoked(self, catalog: &Catalog) -> Result<()> {
+    pub fn verify_not_revoked(self, catalog: &Catalog) -> Result<()> {
         let mut credentials = self.issuer.into_iter().chain([self.credential]).filter(|_| self != Self::SERVER);
         match credentials.find(|id| catalog.revoked_credentials.contains(id)) {
             Some(id) => Err(Error::PermissionDenied(format!("credential {id} was revoked"))),

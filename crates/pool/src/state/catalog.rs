@@ -150,10 +150,8 @@ impl VersionedCatalog {
         let record = Arc::new(record);
         catalog.last_container = catalog.last_container.max(record.id);
         let previous = catalog.containers.insert(record.id, record.clone());
-        match &previous {
-            None => self.assign_nonce(record.id),
-            Some(old) if old.snapshots.len() > record.snapshots.len() => self.prune_owners(&record),
-            Some(_) => {}
+        if previous.as_ref().is_some_and(|old| old.snapshots.len() > record.snapshots.len()) {
+            self.prune_owners(&record);
         }
         if let Some(edit) =
             previous.and_then(|old| RecordEdit::compare_records(self.catalog.version, &old, &record, quota))

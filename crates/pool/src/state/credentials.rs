@@ -1,4 +1,4 @@
-//! The register of issued credentials, which `credential list` shows.
+//! The register of credentials. Servers accept only those that it lists.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,11 +21,59 @@ impl PoolState {
         PoolReply::Credentials(CredentialListing { records, revoked: self.get_catalog().revoked_credentials.clone() })
     }
 
+    /// Executes `RegisterCredential`.
     pub(super) fn register_credential(
         &mut self,
         now: Duration,
         caller: Caller,
         claims: Claims,
+        issuer: Option<CredentialId>,
+        label: &str,
+    ) -> Result<()> {
+        match claims.role {
+            Role::Server => return Err(Error::InvalidArgument("the server key needs no registration".into())),
+            // `Format` registers the first credential.
+            Role::Administrator if self.get_catalog().credentials.is_empty() => {}
+            // An administrator could otherwise outlast its own revocation.
+            Role::Administrator if caller != Caller::SERVER && !self.get_catalog().is_registered(&claims, issuer) => {
+                return Err(Error::PermissionDenied(format!(
+                    "registering an administrator credential requires the server key; {}",
+                    claims.describe_registration()
+                )));
+            }
+            Role::Administrator => {}
+            Role::ReadWrite(container) | Role::ReadOnly(container) => {
+                self.get_versioned_catalog().get_record(container)?;
+            }
+        }
+        Caller::new(&claims, issuer).verify_not_revoked(self.get_catalog())?;
+        self.insert_credential(now, claims, issuer, label)?;
+        match self.get_catalog().is_registered(&claims, issuer) {
+            true => Ok(()),
+            false => Err(Error::AlreadyExists(format!("another credential with id {}", claims.id))),
+        }
+    }
+
+    /// Replays `RecordCredential`.
+    pub(super) fn record_credential(
+        &mut self,
+        now: Duration,
+        caller: Caller,
+        claims: Claims,
+        label: &str,
+    ) -> Result<()> {
+        let issuer = match caller.credential == claims.id {
+            true => caller.issuer,
+            false => (caller != Caller::SERVER && claims.role != Role::Administrator).then_some(caller.credential),
+        };
+        self.insert_credential(now, claims, issuer, label)
+    }
+
+    fn insert_credential(
+        &mut self,
+        now: Duration,
+        claims: Claims,
+        issuer: Option<CredentialId>,
         label: &str,
     ) -> Result<()> {
         validate_label(label)?;
@@ -40,21 +88,11 @@ impl PoolState {
                 "the pool has {CREDENTIAL_COUNT_MAX} valid credentials; revoke one first"
             )));
         }
-        let issuer = match caller.credential == claims.id {
-            true => caller.issuer,
-            false => (caller != Caller::SERVER && claims.role != Role::Administrator).then_some(caller.credential),
-        };
         self.containers
             .get_catalog_mut()
             .change_credentials()
             .insert(claims.id, CredentialRecord { claims, issuer, label: label.into(), creation_time: now });
         Ok(())
-    }
-
-    /// Returns the answer to a successful `RegisterCredential`.
-    pub(super) fn build_registration_reply(&self, role: Role) -> PoolReply {
-        let (Role::ReadWrite(container) | Role::ReadOnly(container)) = role else { return PoolReply::Done };
-        self.get_catalog().get_container_nonce(container).map_or(PoolReply::Done, PoolReply::ContainerNonce)
     }
 
     fn remove_invalid_credentials(&mut self, now: Duration) {
@@ -87,7 +125,7 @@ mod tests {
             let expiry_unix_seconds = (id == 1).then_some(10);
             let claims =
                 Claims { pool: PoolId(1), id: CredentialId(id), role: Role::Administrator, expiry_unix_seconds };
-            state.register_credential(Duration::from_secs(unix_seconds), Caller::SERVER, claims, "")
+            state.register_credential(Duration::from_secs(unix_seconds), Caller::SERVER, claims, None, "")
         };
         (1..=CREDENTIAL_COUNT_MAX as u64).for_each(|id| register(id, 0).unwrap());
         assert!(matches!(register(u64::MAX, 9), Err(Error::NoSpace(_))));

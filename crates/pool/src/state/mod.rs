@@ -66,7 +66,7 @@ pub struct PoolState {
     log_positions: BTreeMap<GroupId, u64>,
 }
 
-/// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits.
+/// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits. The last is unused.
 pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>, BTreeSet<ServerId>, BTreeMap<ContainerId, u64>);
 
 /// The stored layout of [`PoolState`] since disk format 3.
@@ -208,17 +208,15 @@ impl PoolState {
     }
 
     pub(crate) fn export_history(&self) -> StoredHistory {
-        let nonces = BTreeMap::clone(&self.get_catalog().container_nonces);
         (
             self.get_versioned_catalog().get_history().clone(),
             self.log_positions.clone(),
             self.list_unused_servers(),
-            nonces,
+            BTreeMap::new(),
         )
     }
 
-    pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers, nonces): StoredHistory) {
-        self.containers.get_catalog_mut().apply_access_delta(AccessDelta { nonces, ..Default::default() });
+    pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers, _): StoredHistory) {
         self.containers.get_catalog_mut().extend_history(history);
         self.log_positions = log_positions;
         if let Some(servers) = &mut self.servers {
@@ -396,9 +394,9 @@ impl PoolState {
             }
             PoolRequest::GetConfigurations(groups) => return self.get_configurations(groups.iter().copied()),
             PoolRequest::SwapConfigurations(swaps) => return self.swap_configurations(swaps),
-            PoolRequest::RegisterCredential { claims, label } => {
-                self.register_credential(now, sender, *claims, label)?;
-                return Ok(self.build_registration_reply(claims.role));
+            PoolRequest::RecordCredential { claims, label } => self.record_credential(now, sender, *claims, label)?,
+            PoolRequest::RegisterCredential { claims, issuer, label } => {
+                self.register_credential(now, sender, *claims, *issuer, label)?
             }
             &PoolRequest::SetQuota { container, limit_bytes } => self.set_quota(container, limit_bytes)?,
             PoolRequest::ReportUsage(reports) => {

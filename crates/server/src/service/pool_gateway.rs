@@ -1,6 +1,5 @@
 //! The checks of a client's pool service request that need the groups or the client's role.
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -14,14 +13,11 @@ use epochstore_transport::Credential;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 
 use super::update_queues::UpdateQueues;
 
 /// Shorter than a client's timeout, so that the client learns which group does not answer.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
-/// Credentials are registered at their first use only below this count, which leaves the rest to `credential create`.
-const FIRST_USE_REGISTRATION_COUNT_MAX: usize = 4096;
 
 /// Passes clients' requests to the pool service.
 pub(super) struct PoolGateway {
@@ -30,19 +26,11 @@ pub(super) struct PoolGateway {
     /// Started by the first request that needs the groups.
     session: OnceLock<Session>,
     update_queues: UpdateQueues,
-    /// The credentials that this server has registered or is registering, so that a job's ranks cause one request.
-    registered_credentials: Mutex<BTreeSet<CredentialId>>,
 }
 
 impl PoolGateway {
     pub(super) fn new(node: PoolNode, credential: Credential) -> Self {
-        Self {
-            node,
-            credential,
-            session: OnceLock::new(),
-            update_queues: UpdateQueues::default(),
-            registered_credentials: Mutex::default(),
-        }
+        Self { node, credential, session: OnceLock::new(), update_queues: UpdateQueues::default() }
     }
 
     pub(super) async fn execute_request(
@@ -88,8 +76,8 @@ impl PoolGateway {
         let (is_format, caller) = (matches!(request, PoolRequest::Format { .. }), Caller::new(&claims, issuer));
         match (self.node.execute_request_as(caller, request, attempt).await, claims.role) {
             // The first administrator credential is derived before there is a pool service to record it.
-            (Ok(_), Role::Administrator) if is_format => {
-                let registration = PoolRequest::RegisterCredential { claims, label: String::new() };
+            (Ok(_), Role::Administrator) if is_format && self.is_pool_unused() => {
+                let registration = PoolRequest::RegisterCredential { claims, issuer, label: String::new() };
                 self.node.execute_request_as(caller, registration, None).await
             }
             (Err(Error::NotFound(_)), Role::ReadOnly(own) | Role::ReadWrite(own))
@@ -101,25 +89,14 @@ impl PoolGateway {
             (Ok(PoolReply::Container(record)), Role::ReadOnly(own) | Role::ReadWrite(own)) if self.is_deleted(own) => {
                 Err(Error::NotFound(format!("container {:?}", record.name)))
             }
-            (Ok(reply), role) if is_open_by_name && role != Role::Server => {
-                self.register_unlisted_credential(caller, claims).await;
-                Ok(reply)
-            }
             (result, _) => result,
         }
     }
 
-    /// Makes `credential list` show a credential from before disk format 3, or one that a program has derived.
-    async fn register_unlisted_credential(&self, caller: Caller, claims: Claims) {
-        let listed = self.node.watch_catalog().borrow().credentials.clone();
-        let is_due = !listed.contains_key(&claims.id) && listed.len() < FIRST_USE_REGISTRATION_COUNT_MAX;
-        if is_due && self.registered_credentials.lock().insert(claims.id) {
-            let registration = PoolRequest::RegisterCredential { claims, label: String::new() };
-            if self.node.execute_request_as(caller, registration, None).await.is_err() {
-                // The next use repeats it.
-                self.registered_credentials.lock().remove(&claims.id);
-            }
-        }
+    /// `Format` also succeeds in a pool that exists, where it must not register its sender.
+    fn is_pool_unused(&self) -> bool {
+        let catalog = self.node.watch_catalog().borrow().clone();
+        catalog.credentials.is_empty() && catalog.revoked_credentials.is_empty() && catalog.containers.is_empty()
     }
 
     fn is_deleted(&self, container: ContainerId) -> bool {

@@ -338,18 +338,17 @@ impl<'a, S: Service> Connection<'a, S> {
     }
 
     async fn admit_request(&self, request: &Request) -> Result<()> {
-        // It is read first, so that readiness cannot begin between the revocation check and the request.
+        let Identity { claims, issuer, .. } = &self.identity;
+        // `Format` precedes every registration and revocation, and changes nothing in a pool that exists.
+        let is_exempt = claims.role == Role::Server || matches!(request, Request::Pool(PoolRequest::Format { .. }));
+        // Both are read first, so that neither can begin between the revocation check and the request.
         let readiness = self.service.check_readiness();
+        let lease = if is_exempt || !needs_access_lease(request) { Ok(()) } else { self.service.check_access_lease() };
         self.identity.check_validity(self.service)?;
-        authorize(&self.identity.claims, request)?;
-        if let (Role::ReadWrite(container) | Role::ReadOnly(container), Some(nonce)) =
-            (self.identity.claims.role, self.identity.container_nonce)
-        {
-            self.service.verify_container_nonce(container, nonce, request)?;
-        }
-        // `Format` precedes every revocation, and changes nothing in a pool that exists.
-        if self.identity.claims.role != Role::Server && !matches!(request, Request::Pool(PoolRequest::Format { .. })) {
-            readiness?;
+        authorize(claims, request)?;
+        if !is_exempt {
+            readiness.and(lease)?;
+            self.service.verify_registration(claims, issuer.map(|issuer| issuer.id)).await?;
         }
         self.service.admit_request(request).await
     }
@@ -359,6 +358,18 @@ impl<S> Drop for Connection<'_, S> {
     fn drop(&mut self) {
         self.channel.leave_link();
     }
+}
+
+/// The pool service checks revocations itself. The map and the status are needed to diagnose its outage.
+fn needs_access_lease(request: &Request) -> bool {
+    !matches!(
+        request,
+        Request::Pool(_)
+            | Request::PoolUpdate(..)
+            | Request::GetMap { .. }
+            | Request::WaitForMap { .. }
+            | Request::GetStatus
+    )
 }
 
 /// Returns the payload size of the reply to a fetch, so that its memory is reserved before the disk is read.

@@ -19,6 +19,7 @@ impl<S: Service> Server<S> {
     pub(super) async fn serve_tunnel(&self, client: &mut TcpStream, identity: Identity, address: &str) -> Result<()> {
         self.service.check_readiness()?;
         identity.check_validity(&*self.service)?;
+        self.service.verify_registration(&identity.claims, identity.issuer.map(|issuer| issuer.id)).await?;
         if !self.service.is_reachable_server(address) {
             return Err(Error::PermissionDenied(format!("a tunnel to {address:?}, which is no reachable server")));
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Claims, ContainerId, CredentialId, HistoryStamp, Request, Result, get_unix_time};
+use epochstore_protocol::{Claims, CredentialId, HistoryStamp, Request, Result, get_unix_time};
 
 use crate::link::Link;
 use crate::payload_queue::PayloadQueue;
@@ -86,8 +86,17 @@ pub trait Service: Send + Sync + 'static {
         std::future::pending()
     }
 
-    /// Fails if `request` could reach a `container` that does not have the `nonce` of the sender's credential.
-    fn verify_container_nonce(&self, _container: ContainerId, _nonce: u64, _request: &Request) -> Result<()> {
+    /// Fails unless the pool has registered a client's credential with exactly these `claims` and this `issuer`.
+    fn verify_registration(
+        &self,
+        _claims: &Claims,
+        _issuer: Option<CredentialId>,
+    ) -> impl Future<Output = Result<()>> + Send {
+        std::future::ready(Ok(()))
+    }
+
+    /// Fails if a later call of [`Self::is_revoked`] could miss a revocation that has been reported as complete.
+    fn check_access_lease(&self) -> Result<()> {
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! The parts of the catalog that concern credentials: their register, the owners of snapshots and the containers' nonces.
+//! The parts of the catalog that concern credentials: their register and the owners of snapshots.
 //!
 //! Every server has them, so a recovery from its catalog keeps them. Owners hold secrets, and never reach a client.
 
@@ -18,7 +18,8 @@ use crate::state::credentials::CredentialTable;
 pub(crate) struct AccessDelta {
     /// Has an entry for each changed container.
     pub(in crate::state) owners: OwnerTable,
-    pub(in crate::state) nonces: BTreeMap<ContainerId, u64>,
+    /// Part of the stored layout. Only disk format 5 has entries, which are ignored.
+    pub(in crate::state) unused_nonces: BTreeMap<ContainerId, u64>,
     pub(in crate::state) credentials: Option<Arc<CredentialTable>>,
 }
 
@@ -51,18 +52,14 @@ impl VersionedCatalog {
 
     /// Drops the entries of deleted containers.
     pub(super) fn prune_access_tables(&mut self) {
-        let catalog = Arc::make_mut(&mut self.catalog);
-        Arc::make_mut(&mut catalog.container_nonces).retain(|container, _| catalog.containers.contains_key(container));
+        let catalog = &self.catalog;
         Arc::make_mut(&mut self.owners)
             .retain(|container, owners| !owners.is_empty() && catalog.containers.contains_key(container));
     }
 
-    /// Records the current branch as the nonce of the new `container`.
-    pub(super) fn assign_nonce(&mut self, container: ContainerId) {
-        let branch = self.history.get_last_branch().id;
-        if branch != UNKNOWN_BRANCH {
-            Arc::make_mut(&mut Arc::make_mut(&mut self.catalog).container_nonces).insert(container, branch);
-        }
+    /// Returns the version of the last registration or revocation.
+    pub fn get_revocation_version(&self) -> CatalogVersion {
+        self.revocation_version
     }
 
     pub(in crate::state) fn change_credentials(&mut self) -> &mut CredentialTable {
@@ -80,16 +77,15 @@ impl VersionedCatalog {
         let has_credentials = base_version >= self.revocation_version && base_version != CatalogVersion::default();
         AccessDelta {
             owners: iter_changed().map(|id| (id, self.owners.get(&id).cloned().unwrap_or_default())).collect(),
-            nonces: iter_changed().filter_map(|id| Some((id, *self.catalog.container_nonces.get(&id)?))).collect(),
+            unused_nonces: BTreeMap::new(),
             credentials: (!has_credentials).then(|| self.catalog.credentials.clone()),
         }
     }
 
     /// Completes a catalog that was decoded or has applied a delta.
-    pub fn apply_access_delta(&mut self, AccessDelta { owners, nonces, credentials }: AccessDelta) {
+    pub fn apply_access_delta(&mut self, AccessDelta { owners, credentials, .. }: AccessDelta) {
         let catalog = Arc::make_mut(&mut self.catalog);
         Arc::make_mut(&mut self.owners).extend(owners);
-        Arc::make_mut(&mut catalog.container_nonces).extend(nonces);
         if let Some(credentials) = credentials {
             catalog.credentials = credentials;
         }

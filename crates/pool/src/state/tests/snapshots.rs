@@ -216,7 +216,7 @@ fn a_revoked_candidate_is_not_promoted_although_its_epoch_is_readable() {
 }
 
 #[test]
-fn recovery_from_a_servers_catalog_keeps_credentials_owners_and_nonces() {
+fn recovery_from_a_servers_catalog_keeps_credentials_and_owners() {
     // A server that follows each version receives edits, and another one a delta.
     for is_following in [true, false] {
         let mut survivor = create_pool(5);
@@ -230,7 +230,7 @@ fn recovery_from_a_servers_catalog_keeps_credentials_owners_and_nonces() {
         };
         let requests = [
             make_creation(1, "newer"),
-            PoolRequest::RegisterCredential { claims, label: "analyst".into() },
+            PoolRequest::RecordCredential { claims, label: "analyst".into() },
             make_recording(2, "deleted", EPOCH, Some(SECOND)),
             make_recording(3, "analysis", EPOCH, Some(SECOND)),
             make_deletion(4, "deleted"),
@@ -248,7 +248,6 @@ fn recovery_from_a_servers_catalog_keeps_credentials_owners_and_nonces() {
         assert_eq!(&cached, lost.get_versioned_catalog());
         survivor.recover_state(Some(decode(&encode(&StoredCatalog::from(cached))).unwrap()), None);
         assert_eq!(survivor.list_credentials(), lost.list_credentials());
-        assert_eq!(survivor.get_catalog().get_container_nonce(lost.get_catalog().last_container), Some(77));
         execute_as(&mut survivor, READER, make_lease(KEY)).unwrap();
         assert!(execute_as(&mut survivor, OTHER_READER, make_deletion(5, "analysis")).is_err());
         execute_as(&mut survivor, READER, make_deletion(6, "analysis")).unwrap();

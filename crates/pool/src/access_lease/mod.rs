@@ -1,0 +1,79 @@
+//! The lease without which a server serves no client, so that a revocation also holds on a server that is cut off.
+//!
+//! Only a linearizable read of the catalog starts a lease. The pool service's leader makes one every second, and the
+//! acknowledgments of the failure detector's probes pass the lease on. See `journal/access-lease.md`.
+
+#[cfg(test)]
+mod simulation;
+mod state;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::timeouts::ACCESS_LEASE_DURATION;
+use epochstore_protocol::{CatalogVersion, Error, Result, get_monotonic_time};
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::state::{AccessLease, LeaseGrant};
+use crate::forwarding::synchronize_catalog;
+use crate::node::Node;
+use crate::view::ViewState;
+
+/// The delay after a renewal, which bounds the rate of failed ones.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub(crate) fn check_lease(node: &Node) -> Result<()> {
+    if node.access_lease.read().is_valid(get_monotonic_time()) {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!(
+        "server {} may lack a revocation, because it has not heard from the pool service for {ACCESS_LEASE_DURATION:?}",
+        node.get_address()
+    )))
+}
+
+/// Returns `None` until the registration has shown that this server has the pool's current history.
+pub(crate) fn create_grant(node: &Node) -> Option<LeaseGrant> {
+    let lease = *node.access_lease.read();
+    node.view.get_instance().map(|_| lease.create_grant(get_monotonic_time(), get_revocation_version(node)))
+}
+
+pub(crate) fn handle_grant(node: &Node, request_time: Duration, grant: LeaseGrant) {
+    let revocation_version = get_revocation_version(node);
+    node.access_lease.write().handle_grant(get_monotonic_time(), request_time, grant, revocation_version);
+}
+
+/// Renews the lease if `request` succeeds, which must bring all changes of the catalog from before its start.
+pub(crate) async fn renew_with_request<T>(node: &Node, request: impl Future<Output = Result<T>>) -> Result<T> {
+    let request_time = get_monotonic_time();
+    request.await.inspect(|_| node.access_lease.write().handle_confirmation(get_monotonic_time(), request_time))
+}
+
+/// `start_time` must precede this process's registration, whose reply has the leader's catalog.
+pub(crate) async fn maintain_lease(node: Arc<Node>, start_time: Duration) -> Result<()> {
+    node.view.wait_for_state(|state| state.instance).await;
+    node.access_lease.write().handle_confirmation(get_monotonic_time(), start_time);
+    let is_leader = |state: &ViewState| state.leader.as_ref().is_some_and(|hint| hint.address == node.get_address());
+    let mut was_expired = false;
+    loop {
+        let was_leader = is_leader(&node.view.get_state());
+        let delay = node.access_lease.read().get_renewal_delay(get_monotonic_time(), was_leader);
+        if !delay.is_zero() {
+            was_expired = false;
+            let role_change = node.view.wait_for_state(|state| (is_leader(state) != was_leader).then_some(()));
+            let _ = timeout(delay, role_change).await;
+            continue;
+        }
+        if let Err(error) = synchronize_catalog(&node).await
+            && check_lease(&node).is_err()
+            && !std::mem::replace(&mut was_expired, true)
+        {
+            tracing::warn!(%error, "the access lease has expired: refusing clients until the pool service answers");
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+fn get_revocation_version(node: &Node) -> CatalogVersion {
+    node.view.get_state().publication.catalog.get_revocation_version()
+}

@@ -1,0 +1,46 @@
+# The access lease
+
+## Problem
+
+A server that is cut off receives the same messages with and without a revocation, and kept serving reads to the revoked credential
+(`partitioned_server_serves_revoked_credential`). It must stop after some time, and `credential revoke` must outlast that time.
+
+## Options
+
+Only the last was built. The figures of the others are calculated.
+
+| option | why not |
+|---|---|
+| `revoke` fails if any server is silent | The server still serves, and a large pool nearly always has a dead server. |
+| Answers from any two peers renew a lease | Three servers behind one failed switch renew each other forever. |
+| Answers from peers in two fault domains | The same for two racks. `revoke` could report that, but would then fail whenever three servers are dead. |
+| Each server asks three voters every second | 3,000 requests a second on 1,000 servers, and a server that reaches only other peers stops. |
+| Each server reads the catalog through the relay tree | Every renewal crosses up to four TCP hops on links that checkpoints saturate. |
+| The leader starts a lease, and probes pass it on | Chosen. The relay tree remains as the fallback. |
+
+## Design
+
+Every second the pool service's leader confirms its leadership with a quorum, which gives it a lease of 20 s from the start of that
+round. Each acknowledgment of a probe carries the sender's remaining time and the version of its last change of credentials. A receiver with the same
+version counts that time from the creation of its probe. A lease thus never outlasts the one it came from, whichever servers are cut
+off together, and it adds no datagram. A server whose lease is 10 s old reads the catalog itself. So does every open of a container.
+
+A request costs one reading of the clock. A refusal is `Unavailable`, which clients retry.
+
+## Cost
+
+Servers without the voters cannot tell an outage of the pool service from a partition, so all stop serving 20 s into one. That takes three
+failed voters, and opens, flushes and commits failed then already. A revocation takes 21 s while the map has a server that does not answer, a retired one included.
+A refused connection does not shorten that, because a firewall can send one.
+
+## Results
+
+`pool/src/access_lease/simulation.rs` runs the state machine with the detector's probe pattern and clock rates that differ by up to 4%.
+
+| scenario | result |
+|---|---|
+| 200 seeds in which up to all but one server are cut off or paused | none accepts the credential after 21 s |
+| 5 to 1,000 servers lose the leader with 1 to 31 others; 5 s election, 30% loss, up to 1 s per hop | no lease lapses |
+| 1,000 healthy servers | only the leader asks the pool service |
+
+The cases `partitioned_group_serves_revoked_credential`, `access_lease_fails_calls_under_congestion` and `expired_access_leases_fail_calls` use real processes.
