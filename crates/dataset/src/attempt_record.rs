@@ -1,5 +1,7 @@
 //! The stored state of attempts, and the removal of their data.
 
+use std::time::Duration;
+
 pub(crate) use epochstore_client::run_settings::AttemptStatus;
 use epochstore_client::run_settings::{LAST_RECORD_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, RetryTimer};
@@ -12,6 +14,7 @@ use crate::record::{decode_record, encode_record, list_array_names, read_records
 use crate::write::WriterTable;
 
 /// Exists among an attempt's values for as long as none of its data has been removed. A rollback changes its epoch.
+/// Its value is the servers' wall time at the beginning. Before disk format 6 it was empty.
 const INTACT_AKEY: &[u8] = b"intact";
 
 /// Exists from the beginning of an attempt until its commit has been cleaned up.
@@ -41,7 +44,8 @@ pub(crate) async fn load_attempt_records(object: &Object) -> Result<Vec<AttemptR
 pub(crate) async fn create_record(object: &Object, record: AttemptRecord, has_predecessor: bool) -> Result<Epoch> {
     let (mut batch, attempt) = (object.get_container().begin_batch(), record.attempt);
     batch.put_value(object, ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), encode_record(&record))?;
-    batch.put_value(object, attempt.format_values_dkey().as_bytes(), INTACT_AKEY, "")?;
+    let begin_time = object.get_container().get_pool().get_session().get_wall_time();
+    batch.put_value(object, attempt.format_values_dkey().as_bytes(), INTACT_AKEY, encode_record(&begin_time))?;
     batch.put_value(object, SETTINGS_DKEY, LAST_RECORD_AKEY, "")?;
     if has_predecessor {
         WriterTable::new(open_attempt_object(object.get_container(), attempt)).add_markers(&mut batch)?;
@@ -58,6 +62,19 @@ pub(crate) async fn is_attempt_intact(
 ) -> Result<bool> {
     let stored = object.get(attempt.format_values_dkey().as_bytes(), INTACT_AKEY, position).await?.value;
     Ok(stored.is_some_and(|stored| stored.epoch == creation_epoch))
+}
+
+/// Returns when an attempt began, or `None` if its data has been removed at `position`.
+pub(crate) async fn load_begin_time(
+    object: &Object,
+    attempt: AttemptId,
+    position: &ReadPosition,
+) -> Result<Option<Duration>> {
+    match object.get(attempt.format_values_dkey().as_bytes(), INTACT_AKEY, position).await?.value {
+        Some(stored) if !stored.value.is_empty() => decode_record(&stored.value).map(Some),
+        None if matches!(position, ReadPosition::Latest) => Ok(None),
+        _ => Ok(Some(Epoch(attempt.serial).to_unix_time())),
+    }
 }
 
 pub(crate) async fn load_status(

@@ -5,12 +5,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_client::{Container, Epoch, Error, Result, Snapshot};
+use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{CheckpointId, RunMarker, SnapshotKind};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::CheckpointReader;
-use crate::attempt_record::{AttemptStatus, load_attempt_records};
+use crate::attempt_record::{AttemptStatus, load_attempt_records, load_begin_time};
 use crate::background::{CommitWaiter, JobId};
 use crate::lifecycle::SharedLifecycle;
 use crate::names::AttemptId;
@@ -137,6 +137,17 @@ impl Run {
     pub async fn list_checkpoints_with_sizes(&self) -> Result<Vec<CheckpointInfo>> {
         let lookups = stream::iter(self.list_checkpoints().await?).map(|info| self.add_size(info));
         lookups.buffered(SIZE_LOOKUP_COUNT_MAX).try_collect().await
+    }
+
+    /// Returns when a listed checkpoint began, since 1970 by the servers' clocks, or `None` if its data has been removed.
+    pub async fn load_begin_time(&self, info: &CheckpointInfo) -> Result<Option<Duration>> {
+        let attempt = AttemptId { serial: info.id, step: info.step };
+        let position =
+            info.snapshot.as_ref().map_or(ReadPosition::Latest, |snapshot| ReadPosition::Epoch(snapshot.epoch));
+        match load_begin_time(&open_run_object(self.get_container()), attempt, &position).await {
+            Err(Error::EpochReclaimed { .. }) => Ok(None),
+            result => result,
+        }
     }
 
     async fn add_size(&self, info: CheckpointInfo) -> Result<CheckpointInfo> {

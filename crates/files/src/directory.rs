@@ -1,7 +1,5 @@
 //! Looks up, lists, creates, removes and renames the entries of directories.
 
-use std::time::UNIX_EPOCH;
-
 use bytes::Bytes;
 use epochstore_client::{KeyRange, ReadPosition, Versioned};
 use epochstore_protocol::{CHUNK_BYTES_MAX, draw_random_bytes, draw_random_id};
@@ -150,13 +148,13 @@ impl FileSystem {
             }
             transaction.put_entry(directory, name, node)?;
             transaction.put_value(&node.build_record_key(), &record)?;
-            let modification_time = transaction.put_time(&node.build_time_key(), None)?;
+            let timestamp = transaction.put_time(&node.build_time_key(), None)?;
             if kind == NodeKind::Directory {
                 node.build_shard_keys(PRESENCE_AKEY).iter().try_for_each(|key| transaction.put_value(key, &()))?;
             }
             let epoch = transaction.commit().await?;
             let stored = StoredRecord { value: record.clone(), write_epoch: epoch, read_epoch: epoch };
-            Ok(stored.describe_node(node, 0, modification_time, UNIX_EPOCH + epoch.to_unix_time()))
+            Ok(stored.describe_node(node, 0, timestamp.to_system_time(), timestamp.convert_epoch(epoch)))
         })
         .await
     }
@@ -336,7 +334,7 @@ impl Transaction<'_> {
             next_ancestor = self.read_record(ancestor).await.map_err(convert_removal_to_conflict)?.parent;
         }
         let record = self.read_record(directory).await.map_err(convert_removal_to_conflict)?;
-        self.put_value(&directory.build_record_key(), &Record { parent: Some(parent), ..record })
+        self.put_dated_record(directory, &Record { parent: Some(parent), ..record })
     }
 }
 

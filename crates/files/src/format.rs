@@ -72,11 +72,22 @@ pub(crate) type Key = (Bytes, Bytes);
 pub(crate) type ModificationTime = Option<SystemTime>;
 
 /// The value of a time key or a change key. Formats up to 4 wrote the first two variants, whose epoch is their `put_time`.
+/// Format 5 wrote the third, whose `put_time` is also its wall time.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum StoredTime {
     ValueEpoch,
     Explicit(SystemTime),
     Timestamped { put_time: Epoch, explicit_time: ModificationTime },
+    Dated { timestamp: Timestamp, explicit_time: ModificationTime },
+}
+
+/// When a value was put. Since format 6 it can also follow a [`Record`] in its value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Timestamp {
+    /// The pool time, which orders puts.
+    pub(crate) put_time: Epoch,
+    /// The median of the servers' wall clocks, since 1970.
+    pub(crate) wall_time_microseconds: u64,
 }
 
 /// The properties of a node. The node exists for as long as its record does.
@@ -196,6 +207,11 @@ pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
             bytes.first()
         ))),
     }
+}
+
+/// Decodes the value of a record key. Without a timestamp, it returns the default.
+pub(crate) fn decode_dated_record(bytes: &[u8]) -> Result<(Record, Timestamp)> {
+    decode_value(bytes).map(|record| (record, Timestamp::default())).or_else(|_| decode_value(bytes))
 }
 
 #[cfg(test)]

@@ -8,9 +8,9 @@ use epochstore_client::{Array, ArrayDefinition, Epoch, Error, OwnedArray, ReadPo
 use futures::future::try_join_all;
 
 use crate::error::reject_argument;
-use crate::format::{CHANGE_AKEY, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_value};
+use crate::format::{CHANGE_AKEY, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_dated_record};
 use crate::size::FileSize;
-use crate::times::find_modification_time;
+use crate::times::{find_change_time, find_modification_time};
 use crate::{FileError, FileSystem, ObservedNode, Result};
 
 /// The properties of a node.
@@ -97,8 +97,7 @@ impl FileSystem {
             NodeKind::Directory | NodeKind::SymbolicLink => None,
         };
         let modification_time = find_modification_time(&values[1..])?;
-        let change_epoch = values.iter().flatten().map(|stored| stored.epoch).max().unwrap_or_default();
-        let change_time = UNIX_EPOCH + change_epoch.to_unix_time();
+        let change_time = find_change_time(values[0].as_ref(), &values[1..])?;
         let size = file_size.map_or(0, |size| size.byte_count);
         Ok((record.describe_node(node, size, modification_time, change_time), file_size))
     }
@@ -141,7 +140,7 @@ impl FileSystem {
             let mut record = old_record.clone();
             update(&mut record);
             if record != old_record {
-                transaction.put_value(&node.build_record_key(), &record)?;
+                transaction.put_dated_record(node, &record)?;
             }
             let has_put_time = match time {
                 Some(None) => transaction.advance_time(&keys[1], values[1].as_ref(), start_epoch)?,
@@ -203,7 +202,7 @@ impl FileSystem {
 
 pub(crate) fn decode_record(node: Node, stored: Option<&Versioned<Bytes>>) -> Result<Record> {
     match stored {
-        Some(stored) => Ok(decode_value(&stored.value)?),
+        Some(stored) => Ok(decode_dated_record(&stored.value)?.0),
         None if node == Node::ROOT => Ok(Record { mode: 0o755, ..Record::default() }),
         None => Err(FileError::Removed(node.describe())),
     }

@@ -5,7 +5,7 @@
 
 use epochstore_client::{Array, ArrayDefinition, Epoch};
 
-use crate::format::{Record, decode_value};
+use crate::format::{Record, decode_dated_record};
 use crate::{File, FileSystem, Node, Result};
 
 /// The part of a file's array that its record reserved at `epoch`.
@@ -36,7 +36,7 @@ impl FileSystem {
 }
 
 fn is_reserved(record: &[u8], definition: &ArrayDefinition) -> bool {
-    decode_value(record).is_ok_and(|record: Record| record.reserved_bytes >= definition.get_shape()[0])
+    decode_dated_record(record).is_ok_and(|(record, _)| record.reserved_bytes >= definition.get_shape()[0])
 }
 
 impl File {

@@ -1,18 +1,74 @@
-//! Stores modification times. A rollback gives values a new epoch, so each value contains the pool time of its put.
+//! Stores modification times. A rollback gives values a new epoch, so each value contains the [`Timestamp`] of its put.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use epochstore_client::{Epoch, Versioned};
 
-use crate::Result;
-use crate::format::{Key, ModificationTime, StoredTime, decode_value, encode_value};
+use crate::format::{
+    Key, ModificationTime, Node, Record, StoredTime, Timestamp, decode_dated_record, decode_value, encode_value,
+};
 use crate::transaction::Transaction;
+use crate::{FileSystem, Result};
+
+/// A put time this close to the wall time replaces it, because it also orders the puts of different clients.
+const WALL_TIME_TOLERANCE: Duration = Duration::from_secs(1);
+/// A node's time does not descend by less than this, which exceeds the difference between two clients' wall times.
+const BACKWARD_STEP_MIN: Duration = Duration::from_secs(10);
+
+impl Timestamp {
+    /// Returns the timestamp of a put that replaces a value with the `previous` one.
+    fn new(put_time: Epoch, wall_time: Duration, previous: Self) -> Self {
+        let is_accurate = put_time.to_unix_time().abs_diff(wall_time) <= WALL_TIME_TOLERANCE;
+        let wall_time = if is_accurate { put_time.to_unix_time() } else { wall_time };
+        let successor = previous.get_wall_time() + Duration::from_micros(1);
+        let wall_time =
+            if successor.abs_diff(wall_time) < BACKWARD_STEP_MIN { wall_time.max(successor) } else { wall_time };
+        Self { put_time, wall_time_microseconds: wall_time.as_micros() as u64 }
+    }
+
+    /// Returns the timestamp of a value from before format 6.
+    fn from_epoch(put_time: Epoch) -> Self {
+        Self { put_time, wall_time_microseconds: put_time.to_unix_time().as_micros() as u64 }
+    }
+
+    fn get_wall_time(self) -> Duration {
+        Duration::from_micros(self.wall_time_microseconds)
+    }
+
+    pub(crate) fn to_system_time(self) -> SystemTime {
+        UNIX_EPOCH + self.get_wall_time()
+    }
+
+    /// Returns the wall time of `epoch`, at which this put or a later change was committed.
+    pub(crate) fn convert_epoch(self, epoch: Epoch) -> SystemTime {
+        UNIX_EPOCH + (self.get_wall_time() + epoch.to_unix_time()).saturating_sub(self.put_time.to_unix_time())
+    }
+}
+
+impl FileSystem {
+    /// Returns the time that a change would store now. It sends no request.
+    pub fn get_current_time(&self) -> SystemTime {
+        self.create_timestamp(Timestamp::default()).to_system_time()
+    }
+
+    fn create_timestamp(&self, previous: Timestamp) -> Timestamp {
+        let session = self.get_container().get_pool().get_session();
+        let put_time =
+            session.get_clock().max(Epoch(session.get_seen_epoch().max(previous.put_time).0.saturating_add(1)));
+        Timestamp::new(put_time, session.get_wall_time(), previous)
+    }
+}
 
 impl Transaction<'_> {
-    /// Puts the time key of a node, or the change key of a shard, and returns the modification time.
-    pub(crate) fn put_time(&mut self, key: &Key, explicit_time: ModificationTime) -> Result<SystemTime> {
-        self.put_time_after(key, explicit_time, Epoch::ZERO)
+    /// Puts the record of a change that puts no time key.
+    pub(crate) fn put_dated_record(&mut self, node: Node, record: &Record) -> Result<()> {
+        self.put_value(&node.build_record_key(), &(record, self.file_system.create_timestamp(Timestamp::default())))
+    }
+
+    /// Puts the time key of a node, or the change key of a shard.
+    pub(crate) fn put_time(&mut self, key: &Key, explicit_time: ModificationTime) -> Result<Timestamp> {
+        self.put_time_after(key, explicit_time, Timestamp::default())
     }
 
     /// Replaces the `stored` value of a time key with a later time, on the condition that it is unchanged. Returns `false`
@@ -24,7 +80,7 @@ impl Transaction<'_> {
         start_epoch: Epoch,
     ) -> Result<bool> {
         let (previous_time, _) = stored.map(decode_time).transpose()?.unwrap_or_default();
-        if stored.is_some_and(|stored| stored.epoch.min(previous_time) > start_epoch) {
+        if stored.is_some_and(|stored| stored.epoch.min(previous_time.put_time) > start_epoch) {
             return Ok(false);
         }
         self.require_value(key, stored.map(|stored| stored.epoch))?;
@@ -35,47 +91,72 @@ impl Transaction<'_> {
         &mut self,
         key: &Key,
         explicit_time: ModificationTime,
-        previous_time: Epoch,
-    ) -> Result<SystemTime> {
-        let session = self.file_system.get_container().get_pool().get_session();
-        let put_time = session.get_clock().max(Epoch(session.get_seen_epoch().max(previous_time).0.saturating_add(1)));
-        self.put_value(key, &StoredTime::Timestamped { put_time, explicit_time })?;
-        Ok(explicit_time.unwrap_or(UNIX_EPOCH + put_time.to_unix_time()))
+        previous_time: Timestamp,
+    ) -> Result<Timestamp> {
+        let timestamp = self.file_system.create_timestamp(previous_time);
+        self.put_value(key, &StoredTime::Dated { timestamp, explicit_time }).and(Ok(timestamp))
     }
 }
 
 /// Returns the time that follows from the values of a node's time key and change keys.
 pub(crate) fn find_modification_time(values: &[Option<Versioned<Bytes>>]) -> Result<SystemTime> {
-    let (mut last_commit, mut put_time_max) = ((Epoch::ZERO, (Epoch::ZERO, None)), Epoch::ZERO);
+    let (mut last_commit, mut last_put) = ((Epoch::ZERO, (Timestamp::default(), None)), Timestamp::default());
     for stored in values.iter().flatten() {
         let time = decode_time(stored)?;
         // After a rollback the epochs are equal, and the put times decide.
-        (last_commit, put_time_max) = (last_commit.max((stored.epoch, time)), put_time_max.max(time.0));
+        (last_commit, last_put) = (last_commit.max((stored.epoch, time)), last_put.max(time.0));
     }
-    let (epoch, (put_time, explicit_time)) = last_commit;
+    let (epoch, (timestamp, explicit_time)) = last_commit;
     // A commit that a later put has overtaken must still advance the time.
-    let time = if put_time < put_time_max { epoch.max(Epoch(put_time_max.0.saturating_add(1))) } else { put_time };
-    Ok(explicit_time.unwrap_or(UNIX_EPOCH + time.to_unix_time()))
+    let epoch = if timestamp.put_time < last_put.put_time { epoch.max(last_put.put_time) } else { last_put.put_time };
+    Ok(explicit_time.unwrap_or(last_put.convert_epoch(epoch)))
 }
 
-/// Returns the pool time of the put, and the time that it has set.
-fn decode_time(stored: &Versioned<Bytes>) -> Result<(Epoch, ModificationTime)> {
+/// Returns the time of the last commit of a node's `record` or `time_values`.
+pub(crate) fn find_change_time(
+    record: Option<&Versioned<Bytes>>,
+    time_values: &[Option<Versioned<Bytes>>],
+) -> Result<SystemTime> {
+    let dated_record = record.map(|stored| decode_dated_record(&stored.value)).transpose()?;
+    let mut last_put = dated_record.unwrap_or_default().1;
+    let mut last_epoch = record.map_or(Epoch::ZERO, |stored| stored.epoch);
+    for stored in time_values.iter().flatten() {
+        (last_put, last_epoch) = (last_put.max(decode_time(stored)?.0), last_epoch.max(stored.epoch));
+    }
+    Ok(last_put.convert_epoch(last_epoch))
+}
+
+/// Returns the timestamp of the put, and the time that it has set.
+fn decode_time(stored: &Versioned<Bytes>) -> Result<(Timestamp, ModificationTime)> {
     // Up to format 4, a change key had an empty value.
     if stored.value == encode_value(&()) {
-        return Ok((stored.epoch, None));
+        return Ok((Timestamp::from_epoch(stored.epoch), None));
     }
     Ok(match decode_value(&stored.value)? {
-        StoredTime::ValueEpoch => (stored.epoch, None),
-        StoredTime::Explicit(time) => (stored.epoch, Some(time)),
-        StoredTime::Timestamped { put_time, explicit_time } => (put_time, explicit_time),
+        StoredTime::ValueEpoch => (Timestamp::from_epoch(stored.epoch), None),
+        StoredTime::Explicit(time) => (Timestamp::from_epoch(stored.epoch), Some(time)),
+        StoredTime::Timestamped { put_time, explicit_time } => (Timestamp::from_epoch(put_time), explicit_time),
+        StoredTime::Dated { timestamp, explicit_time } => (timestamp, explicit_time),
     })
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+
+    #[test]
+    fn time_follows_the_wall_clock_and_takes_no_small_backward_step() {
+        let build_timestamp = |put_seconds, wall_seconds, previous| {
+            let put_time = Epoch::from_unix_time(Duration::from_secs(put_seconds));
+            Timestamp::new(put_time, Duration::from_secs(wall_seconds), previous)
+        };
+        let first = build_timestamp(9000, 1000, Timestamp::default());
+        let successors = [1005, 998, 500].map(|wall_seconds| build_timestamp(9001, wall_seconds, first));
+        assert_eq!(
+            successors.map(|timestamp| timestamp.wall_time_microseconds),
+            [1_005_000_000, 1_000_000_001, 500_000_000]
+        );
+    }
 
     #[test]
     fn overtaken_commit_advances_the_time() {

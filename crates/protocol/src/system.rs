@@ -67,6 +67,11 @@ impl SharedClock {
         self.0.read().get_wall_time(get_monotonic_time())
     }
 
+    /// See [`PoolClock::estimate_wall_time`].
+    pub fn estimate_wall_time(&self) -> Option<Duration> {
+        self.0.read().estimate_wall_time(get_monotonic_time())
+    }
+
     /// See [`PoolClock::get_floor`].
     pub fn get_floor(&self) -> Duration {
         self.0.read().get_floor()
@@ -74,8 +79,7 @@ impl SharedClock {
 
     /// Returns how far this host's wall clock is ahead of the servers' median, or zero before the clock has started.
     pub fn get_wall_clock_offset_seconds(&self) -> f64 {
-        let median = self.0.read().estimate_wall_time(get_monotonic_time());
-        median.map_or(0.0, |median| get_unix_time().as_secs_f64() - median.as_secs_f64())
+        self.estimate_wall_time().map_or(0.0, |median| get_unix_time().as_secs_f64() - median.as_secs_f64())
     }
 
     /// Calls `update` with the clock and this host's time.

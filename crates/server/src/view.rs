@@ -67,7 +67,8 @@ impl PoolView {
 
     pub(crate) fn build_map_response(&self, known_version: MapVersion) -> Response {
         let delta = self.get_placement().get_map().compute_delta(known_version);
-        Response::Map { delta, clock: Epoch::from_unix_time(self.node.get_clock().get_time()) }
+        let (pool_time, wall_time) = (self.node.get_clock().get_time(), self.node.get_clock().estimate_wall_time());
+        Response::Map { delta, clock: Epoch::from_unix_time(pool_time), wall_time: wall_time.unwrap_or(pool_time) }
     }
 
     /// Answers `Request::WaitForMap`.

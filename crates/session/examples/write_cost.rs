@@ -60,7 +60,11 @@ impl Service for DiscardingServer {
         match request {
             Request::Fragment { .. } => self.unsynced.lock().push(responder),
             Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
-                responder.send(Ok(Response::Map { delta: self.map.compute_delta(known_version), clock: Epoch(1) }));
+                responder.send(Ok(Response::Map {
+                    delta: self.map.compute_delta(known_version),
+                    clock: Epoch(1),
+                    wall_time: Default::default(),
+                }));
             }
             _ => responder.send(Ok(Response::Group(GroupReply::Epoch(Epoch(1))))),
         }

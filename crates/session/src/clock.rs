@@ -13,10 +13,12 @@ const EPOCH_CORRECTION_MAX: Duration = Duration::from_secs(5);
 /// An older sample is replaced before it is used, because the local monotonic clock can drift or step.
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1800);
 
-/// The pool time that a server last reported.
+/// The times that a server last reported.
 #[derive(Clone, Copy, Default)]
 struct TimeSample {
     pool_time: Duration,
+    /// The median of the servers' wall clocks.
+    wall_time: Duration,
     monotonic: Duration,
     /// How far epochs have since shown the estimate to be behind.
     correction: Duration,
@@ -60,6 +62,13 @@ impl ServerClock {
         }
     }
 
+    pub fn get_wall_time(&self) -> Duration {
+        self.local_clock.as_ref().and_then(SharedClock::estimate_wall_time).unwrap_or_else(|| {
+            let sample = *self.sample.lock();
+            sample.wall_time.saturating_add(get_monotonic_time().saturating_sub(sample.monotonic))
+        })
+    }
+
     pub fn is_stale(&self) -> bool {
         self.local_clock.is_none() && self.sample.lock().is_stale(get_monotonic_time())
     }
@@ -74,8 +83,9 @@ impl ServerClock {
         Epoch(self.seen_epoch.load(Ordering::SeqCst))
     }
 
-    pub fn observe_time(&self, pool_time: Duration) {
-        *self.sample.lock() = TimeSample { pool_time, monotonic: get_monotonic_time(), correction: Duration::ZERO };
+    pub fn observe_time(&self, pool_time: Duration, wall_time: Duration) {
+        *self.sample.lock() =
+            TimeSample { pool_time, wall_time, monotonic: get_monotonic_time(), correction: Duration::ZERO };
     }
 
     pub fn observe_epoch(&self, epoch: Epoch) {
@@ -121,7 +131,7 @@ mod tests {
     #[test]
     fn a_fence_raises_generations_but_not_the_time() {
         let clock = ServerClock::new(None);
-        clock.observe_time(HOUR);
+        clock.observe_time(HOUR, HOUR);
         clock.observe_fence(Generation(1_000_000));
         assert!(clock.get_generation(Duration::ZERO) > Generation(1_000_000));
         assert!(clock.get_time() < Duration::from_secs(1_000_000));

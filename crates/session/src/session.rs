@@ -153,6 +153,11 @@ impl Session {
         Epoch::from_unix_time(self.shared.clock.get_time())
     }
 
+    /// Returns an estimate of the median of the servers' wall clocks, which counts from 1970. It sends no request.
+    pub fn get_wall_time(&self) -> Duration {
+        self.shared.clock.get_wall_time()
+    }
+
     /// Returns the generation for new ids and copies.
     pub fn get_generation(&self) -> Generation {
         self.shared.clock.get_generation(Duration::ZERO)

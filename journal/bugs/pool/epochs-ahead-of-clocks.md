@@ -21,4 +21,4 @@ A group that a client of 0.4.0 has moved ahead moves the pool time once.
 
 **Tests.** `no_request_closes_an_epoch_over_61_minutes_ahead`, `a_start_with_slightly_earlier_clocks_delays_no_commit`, and the
 cases `reader_closes_future_epochs` and `early_clocks_move_pool_time`.
-The case `times_stay_ahead_of_corrected_clocks` and the test `reader_does_not_move_epochs_of_another_container` are expected to fail.
+Checkpoints and files [store the wall time](../../stored-times.md): the case `times_stay_ahead_of_corrected_clocks`, and `reader_does_not_move_times_of_another_container`.

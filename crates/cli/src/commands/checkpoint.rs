@@ -3,11 +3,14 @@
 use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
-use epochstore_client::Epoch;
 use epochstore_dataset::{CheckpointReader, CheckpointSelector, Run, VariableReader};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::context::Context;
 use crate::output::{format_bytes, format_list, format_unix_time, print_line, print_table};
+
+/// Upper bound of the concurrent reads of checkpoints' times.
+const TIME_LOOKUP_COUNT_MAX: usize = 64;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -90,13 +93,16 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
 }
 
 async fn print_checkpoints(run: &Run) -> Result<()> {
-    let rows = run.list_checkpoints_with_sizes().await?.into_iter().map(|info| {
+    let checkpoints = run.list_checkpoints_with_sizes().await?;
+    let lookups = stream::iter(&checkpoints).map(|info| run.load_begin_time(info));
+    let begin_times: Vec<_> = lookups.buffered(TIME_LOOKUP_COUNT_MAX).try_collect().await?;
+    let rows = checkpoints.into_iter().zip(begin_times).map(|(info, begin_time)| {
         let state = match (&info.snapshot, info.is_pinned) {
             (None, _) => "incomplete",
             (Some(_), false) => "complete",
             (Some(_), true) => "complete, pinned",
         };
-        let begin_time = format_unix_time(Epoch(info.id).to_unix_time());
+        let begin_time = begin_time.map_or("-".to_owned(), format_unix_time);
         let size = info.size_bytes.map_or("-".to_owned(), format_bytes);
         let duration = info.get_duration().map_or("-".to_owned(), |time| format!("{:.3} s", time.as_secs_f64()));
         let snapshot_name = info.snapshot.map_or("-".to_owned(), |snapshot| snapshot.name);

@@ -1,9 +1,10 @@
 //! A container credential has no effect outside its role.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use epochstore_client::{KeyRange, Pool, PoolFile, ReadPosition};
 use epochstore_dataset::{CheckpointSelector, Run};
+use epochstore_files::{Creator, FileSystem, NewNode, Node};
 use epochstore_protocol::*;
 use epochstore_transport::{Connector, Credential, Payload};
 use futures::StreamExt;
@@ -173,10 +174,9 @@ async fn derived_credential_does_not_reach_a_later_container() {
     assert!(matches!(result, Err(epochstore_client::Error::PermissionDenied(_))), "{:?}", result.map(drop));
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[tokio::test]
-#[should_panic(expected = "a read-only credential moved the epochs of another container")]
-async fn reader_does_not_move_epochs_of_another_container() {
+async fn reader_does_not_move_times_of_another_container() {
+    const MARGIN: Duration = Duration::from_secs(60);
     const LEAD: Duration = Duration::from_secs(50 * 60);
     let cluster = start_cluster(5);
     let pool_file = PoolFile::load(&cluster.get_pool_path()).unwrap();
@@ -185,13 +185,36 @@ async fn reader_does_not_move_epochs_of_another_container() {
     let other = administrator.create_container("other", Default::default()).await.unwrap();
     let array = other.open_or_create_byte_array("data").await.unwrap();
     let start_time = array.write_bytes(0, vec![1u8]).await.unwrap().to_unix_time();
+    let files = FileSystem::open(other.clone(), None, Default::default()).await.unwrap();
+    let create_directory = async |name: &[u8]| {
+        files
+            .create_observed_node(
+                Node::ROOT,
+                name,
+                NewNode::Directory,
+                Creator { mode: 0o755, user_id: 0, group_id: 0 },
+            )
+            .await
+            .unwrap()
+            .metadata
+    };
+    create_directory(b"before").await;
     let (reader, future_epoch) = (connect_with_role(&pool_file, role).await, Epoch::from_unix_time(start_time + LEAD));
     let object = reader.open_container("storm").await.unwrap().open_object(ObjectId(1)).unwrap();
     reader.get_session().observe_epoch(future_epoch);
-    // A refusal is correct too.
-    let _ = object.list_dkeys(&KeyRange::default(), &ReadPosition::Epoch(future_epoch)).await;
-    let epoch = array.write_bytes(0, vec![2u8]).await.unwrap();
-    assert!(epoch < future_epoch, "a read-only credential moved the epochs of another container by {LEAD:?}");
+    object.list_dkeys(&KeyRange::default(), &ReadPosition::Epoch(future_epoch)).await.unwrap();
+    assert!(array.write_bytes(0, vec![2u8]).await.unwrap() > future_epoch);
+
+    files.update_mode(Node::ROOT, |_| 0o700).await.unwrap();
+    let root = files.get_metadata(Node::ROOT).await.unwrap();
+    let created = create_directory(b"after").await;
+    assert_eq!(files.get_metadata(created.node).await.unwrap(), created);
+    let run = Run::new(other);
+    let info = run.begin_checkpoint(1, CheckpointSelector::Latest).await.unwrap().commit().await.unwrap();
+    let begin_time = UNIX_EPOCH + run.load_begin_time(&info).await.unwrap().unwrap();
+    let expected = UNIX_EPOCH + start_time - MARGIN..UNIX_EPOCH + get_unix_time() + MARGIN;
+    let times = [root.change_time, created.modification_time, created.change_time, begin_time];
+    assert!(times.iter().all(|time| expected.contains(time)), "{times:?} are not all in {expected:?}");
 }
 
 #[tokio::test]

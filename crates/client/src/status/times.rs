@@ -28,9 +28,6 @@ impl Pool {
 pub(super) fn describe_time_offset(times: PoolTimes) -> Option<String> {
     let offset_seconds = times.pool_time.abs_diff(times.wall_time).as_secs();
     let direction = if times.pool_time > times.wall_time { "ahead of" } else { "behind" };
-    (offset_seconds > POOL_TIME_OFFSET_SECONDS_MAX).then(|| {
-        format!(
-            "the pool time, which dates checkpoints and files, is {offset_seconds} s {direction} the servers' clocks"
-        )
-    })
+    (offset_seconds > POOL_TIME_OFFSET_SECONDS_MAX)
+        .then(|| format!("the pool time, which dates snapshots, is {offset_seconds} s {direction} the servers' clocks"))
 }

@@ -124,7 +124,11 @@ impl PoolState {
             }
             Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
                 self.map_request_count += 1;
-                Ok(Response::Map { delta: map.compute_delta(known_version), clock: Epoch::from_unix_time(SERVER_TIME) })
+                Ok(Response::Map {
+                    delta: map.compute_delta(known_version),
+                    clock: Epoch::from_unix_time(SERVER_TIME),
+                    wall_time: SERVER_TIME,
+                })
             }
             Request::Fragment { request: FragmentRequest::Store(copy, _), .. } => {
                 verify_fragment(copy.fragment, payload).unwrap();
