@@ -79,6 +79,9 @@ current ones.
 - [pool-service-recovery](pool-service-recovery.md): recovering the pool service without a quorum.
 - [restore](restore.md): safety after a restore, without detecting it.
 - [exclusion-check](exclusion-check.md): checking `pool exclude` against the redundancy that the data has.
+- [stored-times](stored-times.md): checkpoints and files store the servers' wall time.
+- [credential-register](credential-register.md): servers accept only registered credentials.
+- [access-lease](access-lease.md): a revocation holds on servers that are cut off.
 - [credential-scope](credential-scope.md): snapshot kinds, catalog shares, commit id scoping and handshake binding.
 - [shared-pool-administration](shared-pool-administration.md): audit records, the credential register and checkpoint sizes.
 - [container-quota](container-quota.md): a quota without a request on the write's path.

@@ -257,10 +257,10 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [credential-of-lost-container](security/credential-of-lost-container.md): A lost container's credential could reach a new one.
 - [denied-update-was-applied](security/denied-update-was-applied.md): An applied update was reported as denied.
 - [key-file-retired-servers](security/key-file-retired-servers.md): No administrator could be created after the original servers were retired.
-- [restore-hides-credentials](security/restore-hides-credentials.md): After a restore, later credentials work but are not listed (open).
+- [restore-hides-credentials](security/restore-hides-credentials.md): After a restore, later credentials worked but were not listed.
 - [revocation-in-wrong-pool](security/revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
 - [server-impersonation](security/server-impersonation.md): A holder of a credential could impersonate a server.
-- [undetectable-conflicts](security/undetectable-conflicts.md): Five wrong results that come from missing information (open).
+- [undetectable-conflicts](security/undetectable-conflicts.md): Wrong results that come from missing information (open).
 - [unlisted-credentials](security/unlisted-credentials.md): Working credentials were not listed.
 
 ## storage
