@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochstore_placement::HomePlacement;
+use epochstore_placement::{HomeCounts, HomePlacement};
 use epochstore_protocol::{Catalog, CopyId, Generation, Result, ServerId, ServerInstance, StripeScope};
 use epochstore_session::Session;
 use epochstore_storage::Target;
@@ -26,14 +26,16 @@ const EVIDENCE_SCOPE_COUNT_MAX: usize = 16;
 const REPEAT_DELAY_DIVISOR: u32 = 4;
 const REPEAT_DELAY_MIN: Duration = Duration::from_millis(250);
 const REPEAT_DELAY_MAX: Duration = Duration::from_secs(60 * 60);
+/// A refusal needs one other server to be a home of this fraction. A shifted placement gives a neighbour about half.
+const FOREIGN_HOME_FRACTION_MIN: f64 = 0.75;
 
 /// Counts of a target's copies.
 #[derive(Default)]
 struct Evidence {
     /// The first copies of each scope, referenced or not.
     sample_count: usize,
-    /// Those of the sample whose home is this server.
-    home_count: usize,
+    /// The homes of those copies.
+    homes: Vec<ServerId>,
     /// A group's index assigns them to some server, their holder.
     referenced_count: usize,
     /// This server is their holder, and has no other copy.
@@ -49,7 +51,7 @@ struct Evidence {
 impl Evidence {
     fn add_counts(&mut self, other: Self) {
         self.sample_count += other.sample_count;
-        self.home_count += other.home_count;
+        self.homes.extend(other.homes);
         self.referenced_count += other.referenced_count;
         self.needed_count += other.needed_count;
         self.contested_count += other.contested_count;
@@ -59,13 +61,24 @@ impl Evidence {
 
     /// Returns whether the target is another server's, or `None` if that is undecided. `is_complete` is false if a group did
     /// not answer. That no server needs a target proves nothing by itself, because a rebuild has that effect on a foreign one.
-    fn decide_is_foreign(&self, is_complete: bool) -> Option<bool> {
-        let is_at_home = 2 * self.home_count > self.sample_count || self.sample_count == 0;
-        if self.needed_count > self.contested_count || is_at_home && is_complete && self.contested_count == 0 {
+    fn decide_is_foreign(&self, server: ServerId, is_complete: bool) -> Option<bool> {
+        let homes = count_homes(self.sample_count, &self.homes);
+        // Each substitute of a rebuilt server needs a part of that server's target if it lacks its own.
+        let is_shared = self.needed_count < self.referenced_count && homes.has_other_home(server, 0.5);
+        if self.needed_count > self.contested_count && !is_shared
+            || homes.is_at_home(server) && is_complete && self.contested_count == 0
+        {
             return Some(false);
         }
-        (self.foreign_count > self.needed_count && !is_at_home).then_some(true)
+        (self.foreign_count > self.needed_count && homes.has_other_home(server, FOREIGN_HOME_FRACTION_MIN))
+            .then_some(true)
     }
+}
+
+fn count_homes(sample_count: usize, homes: &[ServerId]) -> HomeCounts {
+    let mut counts = HomeCounts::default();
+    counts.add_sample(sample_count, homes.iter().copied());
+    counts
 }
 
 /// See [`Maintenance::find_foreign_holders`](crate::Maintenance::find_foreign_holders).
@@ -134,17 +147,16 @@ impl<'a> OwnerCheck<'a> {
         {
             match result {
                 Ok(evidence) => {
-                    scope_count += usize::from(evidence.decide_is_foreign(false).is_some());
+                    scope_count += usize::from(evidence.decide_is_foreign(self.server, false).is_some());
                     total.add_counts(evidence);
                 }
                 Err(error) => last_error = Some(error),
             }
         }
-        match total.decide_is_foreign(last_error.is_none()) {
+        match total.decide_is_foreign(self.server, last_error.is_none()) {
             Some(false) => Ok(TargetOwner::ThisServer),
-            // All fragments of a removed server have other homes, which may have lost them.
-            Some(true) if self.homes.includes_server(self.server) => Ok(TargetOwner::OtherServers(total.holders)),
-            _ => last_error.map_or(Ok(TargetOwner::Unknown), Err),
+            Some(true) => Ok(TargetOwner::OtherServers(total.holders)),
+            None => last_error.map_or(Ok(TargetOwner::Unknown), Err),
         }
     }
 
@@ -154,9 +166,16 @@ impl<'a> OwnerCheck<'a> {
         let mut take_batch = || Vec::from_iter(copies.by_ref().take(BATCH_COUNT_MAX.get_default()));
         let sample = take_batch();
         let mut batch = sample.clone();
+        let list_homes = |is_rebuilt: bool| {
+            let copies =
+                sample.iter().filter(|copy| is_rebuilt == (copy.generation != copy.fragment.stripe.generation));
+            Vec::from_iter(copies.flat_map(|copy| self.homes.list_homes(scope.group, copy.fragment)))
+        };
+        let mut homes = list_homes(false);
+        let has_other_home = count_homes(sample.len(), &homes).has_other_home(self.server, 0.5);
         while evidence.referenced_count == 0 && !batch.is_empty() && !is_deleted {
             evidence = self.collect_own_evidence(target, scope, &batch).await?;
-            if 2 * evidence.needed_count > batch.len() {
+            if 2 * evidence.needed_count > batch.len() && !has_other_home {
                 break;
             }
             let servers = (0..).map(ServerId).take(self.session.get_placement().get_map().servers.len());
@@ -167,11 +186,10 @@ impl<'a> OwnerCheck<'a> {
             batch = take_batch();
         }
         // A referenced copy that a rebuild has stored may be a substitute's.
-        let is_at_home = |CopyId { fragment, generation }: &&CopyId| {
-            (*generation == fragment.stripe.generation || evidence.referenced_count == 0)
-                && self.homes.is_home(scope.group, *fragment, self.server)
-        };
-        Ok(Evidence { sample_count: sample.len(), home_count: sample.iter().filter(is_at_home).count(), ..evidence })
+        if evidence.referenced_count == 0 {
+            homes.extend(list_homes(true));
+        }
+        Ok(Evidence { sample_count: sample.len(), homes, ..evidence })
     }
 
     /// After a rebuild, this server can be the holder of a foreign target's fragments. It then has newer copies of them.
@@ -209,7 +227,7 @@ impl<'a> OwnerCheck<'a> {
         // A fragment may have been freed or moved, and then deleted, during the request.
         let missing = self.select_referenced_copies(scope, holder, &assigned).await?;
         let foreign_count =
-            missing.iter().filter(|copy| self.homes.is_home(scope.group, copy.fragment, holder)).count();
+            missing.iter().filter(|copy| self.homes.list_homes(scope.group, copy.fragment).contains(&holder)).count();
         let holders = BTreeSet::from_iter((foreign_count > 0).then_some(holder));
         Ok(Evidence { referenced_count, contested_count: missing.len(), foreign_count, holders, ..Evidence::default() })
     }
@@ -250,13 +268,37 @@ mod tests {
             let [sample_count, home_count, needed_count, contested_count, foreign_count] = counts;
             let evidence = Evidence {
                 sample_count,
-                home_count,
+                homes: Vec::from_iter((0..sample_count).map(|index| ServerId((index >= home_count).into()))),
                 needed_count,
                 contested_count,
                 foreign_count,
                 ..Evidence::default()
             };
-            assert_eq!(evidence.decide_is_foreign(is_complete), expected, "{situation}");
+            assert_eq!(evidence.decide_is_foreign(ServerId(0), is_complete), expected, "{situation}");
+        }
+    }
+
+    #[test]
+    fn verdicts_compare_the_homes_of_all_servers() {
+        for (home_counts, [referenced_count, needed_count, foreign_count], expected, situation) in [
+            ([6, 9, 0], [9, 0, 0], None, "an exclusion has shifted the owner's homes to this server"),
+            ([9, 6, 0], [9, 0, 0], Some(false), "an extension has shifted this server's homes"),
+            ([0, 9, 0], [9, 2, 0], None, "this server is one of the owner's substitutes"),
+            ([0, 9, 0], [9, 7, 2], None, "the owner's drain to this server is incomplete"),
+            ([2, 4, 3], [9, 7, 2], Some(false), "the placement is unknown, and most copies are needed"),
+            ([2, 5, 2], [9, 0, 5], None, "the placement is unknown, and a substitute has lost a disk"),
+        ] {
+            let homes = (0..).zip(home_counts).flat_map(|(id, count)| vec![ServerId(id); count]).collect();
+            let evidence = Evidence {
+                sample_count: 9,
+                homes,
+                referenced_count,
+                needed_count,
+                contested_count: foreign_count,
+                foreign_count,
+                ..Evidence::default()
+            };
+            assert_eq!(evidence.decide_is_foreign(ServerId(0), true), expected, "{situation}");
         }
     }
 }

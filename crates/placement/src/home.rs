@@ -1,35 +1,71 @@
-//! The placement of a pool without failures.
+//! The placements of a pool without failures.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochstore_protocol::{FragmentId, GroupId, PoolMap, ServerId, ServerState};
 
 use crate::Placement;
 
-/// Gives each fragment's *home*: the server on which it is placed while none is down or slow. A rebuild does not change it.
-pub struct HomePlacement(Placement);
+/// Gives each fragment's *homes*: the servers on which it is placed while none is down or slow, in the pool at its creation,
+/// with all extensions, and also with all exclusions. A rebuild does not change them.
+pub struct HomePlacement(Vec<Placement>);
 
 impl HomePlacement {
-    /// Treats all servers of `map` as up, unless they are draining or excluded.
+    /// Derives the earlier placements from the current `map`.
     pub fn new(map: &PoolMap) -> Self {
-        let mut map = map.clone();
-        for entry in &mut map.servers {
+        let (mut extended, mut current) = (map.clone(), map.clone());
+        extended.servers.iter_mut().for_each(|entry| entry.state = ServerState::Up);
+        for entry in &mut current.servers {
             if !matches!(entry.state, ServerState::Draining | ServerState::Excluded) {
                 entry.state = ServerState::Up;
             }
         }
-        Self(Placement::new(Arc::new(map)))
+        let mut initial = extended.clone();
+        initial.servers.truncate(map.parameters.initial_server_count as usize);
+        let mut maps = vec![initial, extended, current];
+        maps.dedup();
+        Self(maps.into_iter().map(Arc::new).map(Placement::new).collect())
     }
 
-    /// Returns whether `server` can be the home of a fragment.
-    pub fn includes_server(&self, server: ServerId) -> bool {
-        self.0.get_map().get_server(server).is_some_and(|entry| entry.state.is_up())
-    }
-
-    /// Returns whether `server` is the home of `fragment` in `group`.
-    pub fn is_home(&self, group: GroupId, fragment: FragmentId, server: ServerId) -> bool {
+    /// Returns the homes of `fragment` in `group`.
+    pub fn list_homes(&self, group: GroupId, fragment: FragmentId) -> BTreeSet<ServerId> {
         let index = usize::from(fragment.index);
-        let layout = self.0.find_layout(group).filter(|layout| layout.members.contains(&server));
-        layout.is_some_and(|layout| layout.choose_holders(fragment.stripe, index + 1).nth(index) == Some(server))
+        let layouts = self.0.iter().filter_map(|placement| placement.find_layout(group));
+        layouts.filter_map(|layout| layout.choose_holders(fragment.stripe, index + 1).nth(index)).collect()
+    }
+}
+
+/// For each server, how many copies in a sample have it as a home.
+#[derive(Default)]
+pub struct HomeCounts {
+    sample_count: usize,
+    counts: BTreeMap<ServerId, usize>,
+}
+
+impl HomeCounts {
+    /// `homes` are those of up to `sample_count` copies.
+    pub fn add_sample(&mut self, sample_count: usize, homes: impl IntoIterator<Item = ServerId>) {
+        self.sample_count += sample_count;
+        homes.into_iter().for_each(|home| *self.counts.entry(home).or_default() += 1);
+    }
+
+    /// Returns the fraction of the sample whose home is `server`, and the highest such fraction of another server.
+    fn get_fractions(&self, server: ServerId) -> (f64, f64) {
+        let other_count = self.counts.iter().filter(|(other, _)| **other != server).map(|(_, count)| count).max();
+        let get_fraction = |count: Option<&usize>| count.map_or(0.0, |&count| count as f64 / self.sample_count as f64);
+        (get_fraction(self.counts.get(&server)), get_fraction(other_count))
+    }
+
+    /// Returns whether the sample is empty, or `server` is a home of most copies, and of more than any other server.
+    pub fn is_at_home(&self, server: ServerId) -> bool {
+        let (own_fraction, other_fraction) = self.get_fractions(server);
+        self.sample_count == 0 || own_fraction > other_fraction.max(0.5)
+    }
+
+    /// Returns whether another server is a home of more than `fraction_min` of the copies, and of more than `server`.
+    pub fn has_other_home(&self, server: ServerId, fraction_min: f64) -> bool {
+        let (own_fraction, other_fraction) = self.get_fractions(server);
+        other_fraction > own_fraction.max(fraction_min)
     }
 }

@@ -23,7 +23,7 @@ use std::sync::{Arc, OnceLock};
 use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, StripeId};
 
 use crate::hash::{choose_index, hash_bytes, hash_words};
-pub use crate::home::HomePlacement;
+pub use crate::home::{HomeCounts, HomePlacement};
 pub use crate::layout::GroupLayout;
 use crate::table::PreferenceTable;
 

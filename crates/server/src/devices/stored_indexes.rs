@@ -1,7 +1,7 @@
 //! Proves from stored index replicas that a directory has this server's fragments, which needs no other server.
 
 use epochstore_group::DecodedReplica;
-use epochstore_placement::HomePlacement;
+use epochstore_placement::{HomeCounts, HomePlacement};
 use epochstore_protocol::{Generation, PoolMap, ServerId};
 use epochstore_storage::Target;
 
@@ -24,14 +24,13 @@ impl StoredIndexes {
     ///
     /// A rebuilt copy does not count as held, because an outdated index would assign a substitute's copy to this server.
     pub(super) fn proves_ownership(&self, target: &Target) -> bool {
-        let (mut sample_count, mut home_count, mut indexed_count, mut held_count) = (0, 0, 0, 0);
+        let (mut home_counts, mut indexed_count, mut held_count) = (HomeCounts::default(), 0, 0);
         for scope in target.list_scopes() {
             let replicas = self.replicas.iter().filter(|replica| replica.key.group == scope.group);
             let indexes = Vec::from_iter(replicas.filter_map(DecodedReplica::get_index));
             for copy in target.iter_copies(scope, Generation(0)).take(SCOPE_SAMPLE_COUNT_MAX) {
                 let (fragment, is_rebuilt) = (copy.fragment, copy.generation != copy.fragment.stripe.generation);
-                sample_count += 1;
-                home_count += usize::from(self.homes.is_home(scope.group, fragment, self.server));
+                home_counts.add_sample(1, self.homes.list_homes(scope.group, fragment));
                 for stripe in indexes.iter().filter_map(|index| index.get_stripe(scope.container, fragment.stripe)) {
                     indexed_count += 1;
                     let holder = stripe.holders.get(usize::from(fragment.index));
@@ -39,6 +38,6 @@ impl StoredIndexes {
                 }
             }
         }
-        2 * held_count > indexed_count && 2 * home_count > sample_count
+        2 * held_count > indexed_count && home_counts.is_at_home(self.server)
     }
 }
