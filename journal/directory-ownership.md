@@ -21,7 +21,15 @@ The new evidence is a fragment's *home*, the server on which the placement puts 
 | Never exit because of fragments | Not built. `status` would be the only sign of exchanged disks while their data is unreadable. |
 
 **Limits.** The majorities are over samples of 2,048 copies per container and group. A server's own disk stays read-only until `--adopt` if it has no needed fragment and
-an extension or exclusion has changed its homes. A disk without fragments is accepted by any server that all its replicas name.
+was written between two extensions or exclusions. A rebuilt server's disk has the same fragments as that of its only substitute, which accepts it in exchange for its own. A disk without fragments is accepted by any server that all its replicas name.
 
 In 12 upgrades of format 3 pools with 6 to 20 servers and 2 or 4 disks each, after a failure, an exclusion, an extension, a replaced disk, the deletion of all data or no change, all data was readable and no server exited.
-One disk, in an extended pool, was still unverified after 15 s. Also accepting the homes of the pool's first placement might prove it. That was not built, because an exclusion shifts homes to neighbours, whose disks could then pass too.
+One disk, in an extended pool, was still unverified after 15 s.
+
+**Homes of the current placement alone were not enough.** An extension or exclusion moves about half of a server's homes to a neighbour. Homes now also come from the
+first placement and from that without exclusions, and the counts of all servers are compared. The owner then has all copies, and a neighbour only a part.
+
+| fault of the first version | before | after |
+|---|---|---|
+| In an extended pool, a rebuilt server refused its own disk if a substitute had lost one (`extended_pool_refuses_own_disk`) | 2 of 2 runs | 0 of 3 |
+| One of several substitutes adopted a rebuilt server's disk, because it needed a few fragments and nobody lacked the others (`substitute_adopts_foreign_disk`) | 2 of 2 | 0 of 3 |
