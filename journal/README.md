@@ -160,7 +160,7 @@ current ones.
 - [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.
 - [simulating-production-clients](simulating-production-clients.md): one paused runtime per simulated process, and the faults that it found.
 - [tiny-thresholds](tiny-thresholds.md): seeded tiny values for the sizes that select a method, and the differential test of checkpoints.
-- [test-duration](test-duration.md): one build for all Rust tests, and suites side by side.
+- [test-duration](test-duration.md): one queue for all tests, scheduled by measured cost.
 - [unreadable-data](unreadable-data.md): how a commit and an operator learn what has lost data.
 - [checkpoint-review](checkpoint-review.md): a model-labelled review of the fixes to checkpoints.
 - [file-review](file-review.md): the same for files, the mount and MPI-IO.

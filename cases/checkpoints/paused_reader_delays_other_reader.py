@@ -26,7 +26,7 @@ POINT = (7, 0, 0, 0, 0, 0, 0, 0)
 
 def write_deferred_checkpoint(run):
     """Variable `index` has the shape (WRITER_COUNT, 1, ..., 1, 2 * index + 3). Each writer puts every other element."""
-    with run.begin_checkpoint(1) as checkpoint:
+    with run.begin_checkpoint(1, writer_count=1) as checkpoint:
         shapes = {f"v{index}": (WRITER_COUNT, *[1] * 6, 2 * index + 3) for index in range(VARIABLE_COUNT)}
         message = pickle.dumps([checkpoint.define(name, shape, "u2") for name, shape in shapes.items()])
 
