@@ -13,7 +13,7 @@ def check_behaviour(pool):
     run = pool.open_run()
 
     def write_first_step():
-        with run.begin_checkpoint(1) as checkpoint:
+        with run.begin_checkpoint(1, writer_count=3) as checkpoint:
             for index in range(2):
                 with pickle.loads(pickle.dumps(checkpoint)) as rank:
                     rank.define("total", 2, "i8", incremental=True)[index] = 7

@@ -236,6 +236,14 @@ static void test_attempts_and_retention(void) {
     CHECK_ERROR(epochstore_delete_checkpoint(run, &step_2), INVALID_ARGUMENT, "pinned");
     CHECK(!epochstore_set_pinned(run, &step_2, 0) && !epochstore_delete_checkpoint(run, &step_2));
     CHECK(has_listing(run, "1? 4 5? 3"));
+    CHECK_OK(epochstore_close(checkpoint));
+
+    epochstore_selector no_base = {EPOCHSTORE_NO_BASE, 0};
+    CHECK_ERROR(epochstore_delete_checkpoint(run, &no_base), INVALID_ARGUMENT, "only as the base");
+    CHECK_OK(epochstore_begin_checkpoint(other_run, 4, &no_base, &checkpoint));
+    CHECK(!epochstore_define(checkpoint, &incremental) && !put_element(checkpoint, 1, 40));
+    checkpoint = commit_and_reopen(other_run, checkpoint);
+    CHECK(has_row(checkpoint, (int32_t[]){-1, 40, -1, -1}));
     CHECK(!epochstore_close(checkpoint) && !epochstore_close(run) && !epochstore_close(other_run));
 }
 

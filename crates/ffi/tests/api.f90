@@ -13,6 +13,7 @@ program api
   call test_texts_and_inquiry()
   call test_errors()
   call test_attempts_and_retention()
+  call test_no_base()
   call epochstore_close(run)
 
 contains
@@ -214,6 +215,19 @@ contains
     call epochstore_get_step(checkpoint, step)
     call check_condition(step == 1, 'open by id')
     call epochstore_close(checkpoint)
+  end subroutine
+
+  subroutine test_no_base()
+    integer :: element_index, actual(2)
+    do element_index = 1, 2
+      call epochstore_begin_checkpoint(run, 5 + element_index, checkpoint, no_base=.true.)
+      call epochstore_define(checkpoint, 'total', EPOCHSTORE_INT32, [2], incremental=.true.)
+      call epochstore_put(checkpoint, 'total', [7], start=[element_index])
+      call commit_and_reopen()
+      call epochstore_get(checkpoint, 'total', actual)
+      call epochstore_close(checkpoint)
+    end do
+    call check_condition(all(actual == [0, 7]), 'no_base')
   end subroutine
 
 end program

@@ -43,6 +43,24 @@ int main(int argc, char **argv) {
     }
     CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, EPOCHSTORE_OK), FENCED, "rank 0: ");
     CHECK_ERROR(epochstore_mpi_open_checkpoint(comm, run, NULL, &checkpoint), NOT_FOUND, "no complete checkpoint");
-    CHECK_OK(epochstore_close(run));
+
+    // Step 2 has the element of rank 0. The run starts again, and step 1 has only that of rank 1.
+    epochstore_selector no_base = {EPOCHSTORE_NO_BASE, 0};
+    variable.is_incremental = 1;
+    CHECK(!epochstore_close(run) && !epochstore_open_run(NULL, "mpi", 0, &run));
+    for (int writer_rank = 0; writer_rank < 2; writer_rank++) {
+        int32_t step = 2 - writer_rank;
+        CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, step, &no_base, &checkpoint));
+        CHECK_OK(epochstore_define(checkpoint, &variable));
+        if (rank == writer_rank) {
+            CHECK_OK(epochstore_put(checkpoint, "rank", &selection, EPOCHSTORE_INT32, &step, sizeof step, 0));
+        }
+        CHECK_OK(epochstore_mpi_commit(comm, checkpoint, EPOCHSTORE_OK));
+    }
+    int32_t values[2];
+    CHECK_OK(epochstore_mpi_open_checkpoint(comm, run, NULL, &checkpoint));
+    CHECK_OK(epochstore_get(checkpoint, "rank", NULL, EPOCHSTORE_INT32, values, sizeof values));
+    CHECK(values[0] == 0 && values[1] == 1);
+    CHECK(!epochstore_mpi_close(comm, checkpoint) && !epochstore_close(run));
     return MPI_Finalize();
 }
