@@ -34,14 +34,14 @@ int main(int argc, char **argv) {
     CHECK_ERROR(epochstore_mpi_share_status(comm, status), INCOMPLETE, "only 2 writers have closed");
     if (rank != 1) epochstore_close(checkpoint);
 
-    // Another job takes the run over before the commit.
+    // Another job takes the run over before the close of rank 1.
     CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 3, NULL, &checkpoint));
     CHECK_OK(epochstore_mpi_share_status(comm, epochstore_flush(checkpoint)));
     if (rank == 1) {
         epochstore_handle newer_checkpoint;
         CHECK(!epochstore_begin_checkpoint(run, 4, NULL, &newer_checkpoint) && !epochstore_close(newer_checkpoint));
     }
-    CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, EPOCHSTORE_OK), FENCED, "rank 0: ");
+    CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, EPOCHSTORE_OK), FENCED, "rank 1: ");
     CHECK_ERROR(epochstore_mpi_open_checkpoint(comm, run, NULL, &checkpoint), NOT_FOUND, "no complete checkpoint");
 
     // Step 2 has the element of rank 0. The run starts again, and step 1 has only that of rank 1.
