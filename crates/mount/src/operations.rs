@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_files::{AttributeChanges, Creator, DirectoryEntry, File, FileError, NAME_BYTES_MAX, NewNode, Node};
@@ -164,7 +164,10 @@ impl Operations {
     async fn confirm_size(&self, context: &RequestContext, inode: &Inode, size: u64) -> Result<AttrResponse> {
         let attributes = self.state.read_attributes(inode).await?;
         if attributes.size == size {
-            let changes = AttributeChanges { modification_time: Some(SystemTime::now()), ..Default::default() };
+            let changes = AttributeChanges {
+                modification_time: Some(self.state.file_system.get_current_time()),
+                ..Default::default()
+            };
             self.state.file_system.set_attributes(inode.node, changes).await.map_err(report_error)?;
             return Ok(AttrResponse::new(get_lifetime(&attributes), attributes));
         }
@@ -320,7 +323,7 @@ impl AsyncFilesystem for Operations {
             modification_time: match changes.mtime {
                 Some(TimeOrNow::SpecificTime(time)) => Some(time),
                 // A truncation sets the time itself.
-                Some(TimeOrNow::Now) if size.is_none() => Some(SystemTime::now()),
+                Some(TimeOrNow::Now) if size.is_none() => Some(self.state.file_system.get_current_time()),
                 _ => None,
             },
         };
