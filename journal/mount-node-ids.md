@@ -19,7 +19,8 @@ key, and looks up the new path of each that has moved, which moves it in the ker
 |---|---|
 | `ESTALE` for the second lookup | The kernel ignores it while it revalidates a cached name, and a second one fails calls that are no renames. |
 | a permanent new id for a file, or `ESTALE` while it is open | Not built: a log that another host rotates could not be opened here until its last close. |
-| `default_permissions`, and failing a moved directory's `getattr`, as bindfs does | Not built: every relative path of a job in that directory would fail. It also enforces modes, adds a `getattr` to each open, and is still stale while attributes are cached. With 1 s, bindfs returns the old parent too. |
+| `default_permissions`, and failing a moved directory's `getattr`, as bindfs does | Not built: every relative path of a job in that directory would fail. |
+| `default_permissions`, and moving the directory during its `getattr` | Built and not adopted; see below. |
 | one key for all renames | Each rename would make every mount check all its directories. |
 
 **Gain.** A lookup reads nothing from `/proc`, and a rename between directories takes 24 lookups instead of 25. Four known failures pass:
@@ -27,3 +28,21 @@ key, and looks up the new path of each that has moved, which moves it in the ker
 The third still failed for 5 of 20 directories until the mount's own lookup repeated after `ESTALE`, because the kernel only tries its rename lock.
 
 **Limit.** `..` is the old parent until the next poll. Until then, a `renameat` of the moved directory whose paths have no directory component waits for a lookup that its own lock blocks. After 1 s the directory gets a new id instead.
+
+Several renaming processes hold the kernel's rename lock almost continuously. With four, `stat` of the new path failed for 11 of 20 directories
+(`mount_concurrent_renames_block_directory_move`). An `O_PATH` open sends no request, so it keeps a file's temporary id, and cannot be reopened
+(`mount_path_descriptor_fails_after_rename`, which passes on 0.5.0).
+
+**The stale `..` has no external cause.** It was first taken for one, because bindfs has it with an attribute timeout of 1 s. But with `default_permissions` and a
+timeout of 0, the kernel sends a `getattr` for each directory of a path. A prototype read the directory's parent there, applied a move before it replied, and returned
+`ESTALE` if that failed or took over 1 s. Each trial opened `../name` and then `name` directly after another mount's move. These are single runs on a loaded host.
+
+| | polling | prototype |
+|---|---|---|
+| `../name`, with 0 or 1 unrelated renaming processes | 20 of 20 wrong | 20 of 20 right |
+| `../name`, with 4 | 10 of 10 wrong; the last still after 10 s | 6 right, 4 `ESTALE` |
+| `name`, with 4 | 10 right | 9 right, **1 `ESTALE`** |
+| median open below three directories | 4.6 ms | 7.0 ms |
+
+A `getattr` does not say whether `..` follows, so a refusal also fails a job's ordinary relative paths. The prototype also enforces modes without `--allow-other`.
+Not tried: waiting for the move without a timeout, which would stall that job during the renames.

@@ -14,7 +14,6 @@ from unittest import mock
 
 import mount_kernel_answers_are_stale
 import mount_local_locks_ignore_other_hosts
-import mount_parent_just_after_move
 import mount_position_after_append
 from mount_unidentified_transfers_are_wrong import has_misplaced_write, has_torn_read
 
@@ -24,18 +23,17 @@ from support import MIB, CaseFailure, LocalPool, assert_true, capture_refusal, r
 EXPECTED_FAILURES = {
     mount_kernel_answers_are_stale: "got ['mapping', 'AIO', 'copy']",
     mount_local_locks_ignore_other_hosts: "both descriptors hold",
-    mount_parent_just_after_move: "the old parent",
     mount_position_after_append: "positions after an append",
 }
 ATTEMPT_COUNT_MAX = 200
 
 
 @contextlib.contextmanager
-def mount_bindfs(directory_name: str, attribute_timeout_seconds: int = 0) -> Iterator[Mount]:
+def mount_bindfs(directory_name: str) -> Iterator[Mount]:
     directory = Path(directory_name).absolute()
     for path in (directory, Path("backing")):
         path.mkdir(exist_ok=True)
-    options = f"attr_timeout={attribute_timeout_seconds},entry_timeout=0,direct_io"
+    options = "attr_timeout=0,entry_timeout=0,direct_io"
     process = subprocess.Popen(["bindfs", "-f", "-o", options, "backing", directory])
     try:
         assert_true(wait_until(directory.is_mount, timeout_seconds=30), "unexpected failure of bindfs")
@@ -61,13 +59,7 @@ def has_wrong_count_after_kill() -> bool:
 
 def check_behaviour(pool: LocalPool) -> str:
     for module, expected in EXPECTED_FAILURES.items():
-        # Without cached attributes, bindfs refuses every path in a moved directory. Its default is 1 s.
-        timeout_seconds = 1 if module is mount_parent_just_after_move else 0
-
-        def mount_container(_, name, *__, timeout_seconds=timeout_seconds):
-            return mount_bindfs(name, timeout_seconds)
-
-        with mock.patch.object(module, "mount_container", mount_container):
+        with mock.patch.object(module, "mount_container", lambda _, name, *__: mount_bindfs(name)):
             failure = capture_refusal(lambda module=module: module.check_behaviour(pool), CaseFailure)
         assert_true(expected in str(failure), f"{module.__name__} on bindfs: expected {expected!r}, got {failure}")
     with mount_bindfs("first") as first, mount_bindfs("second") as second:

@@ -12,7 +12,7 @@ component for the renamed directory.
 lookup ends the repetition of an open.
 
 **Cost and limit.** The kernel cannot move a cached directory during any rename between directories, so
-`mount_lookup_fails_during_unrelated_rename` and `mount_unidentified_directory_rename_fails` still fail. A new node id at
+`mount_concurrent_renames_block_directory_move` [still fails](../../mount-node-ids.md). A new node id at
 every move would break `getcwd`.
 
 **Tests.** `failed_lookup_ends_the_repetition_of_an_open_but_not_of_a_creation`; the cases
