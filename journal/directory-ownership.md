@@ -33,3 +33,4 @@ first placement and from that without exclusions, and the counts of all servers 
 |---|---|---|
 | In an extended pool, a rebuilt server refused its own disk if a substitute had lost one (`extended_pool_refuses_own_disk`) | 2 of 2 runs | 0 of 3 |
 | One of several substitutes adopted a rebuilt server's disk, because it needed a few fragments and nobody lacked the others (`substitute_adopts_foreign_disk`) | 2 of 2 | 0 of 3 |
+| After an exclusion, the neighbour adopted a disk with about five fragments (`unverified_disk_is_read_only`) | 2 of 2 | 2 of 11; 0 of 13 once a tie of homes also prevents it |

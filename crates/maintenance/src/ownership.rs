@@ -64,7 +64,8 @@ impl Evidence {
     fn decide_is_foreign(&self, server: ServerId, is_complete: bool) -> Option<bool> {
         let homes = count_homes(self.sample_count, &self.homes);
         // Each substitute of a rebuilt server needs a part of that server's target if it lacks its own.
-        let is_shared = self.needed_count < self.referenced_count && homes.has_other_home(server, 0.5);
+        let is_shared = self.needed_count < self.referenced_count
+            && has_possible_other_home(server, self.sample_count, &self.homes);
         if self.needed_count > self.contested_count && !is_shared
             || homes.is_at_home(server) && is_complete && self.contested_count == 0
         {
@@ -79,6 +80,13 @@ fn count_homes(sample_count: usize, homes: &[ServerId]) -> HomeCounts {
     let mut counts = HomeCounts::default();
     counts.add_sample(sample_count, homes.iter().copied());
     counts
+}
+
+/// Returns whether another server is a home of most copies, and of at least as many as `server`.
+fn has_possible_other_home(server: ServerId, sample_count: usize, homes: &[ServerId]) -> bool {
+    let other_homes = Vec::from_iter(homes.iter().copied().filter(|&home| home != server));
+    !count_homes(sample_count, homes).is_at_home(server)
+        && count_homes(sample_count, &other_homes).has_other_home(server, 0.5)
 }
 
 /// See [`Maintenance::find_foreign_holders`](crate::Maintenance::find_foreign_holders).
@@ -172,7 +180,7 @@ impl<'a> OwnerCheck<'a> {
             Vec::from_iter(copies.flat_map(|copy| self.homes.list_homes(scope.group, copy.fragment)))
         };
         let mut homes = list_homes(false);
-        let has_other_home = count_homes(sample.len(), &homes).has_other_home(self.server, 0.5);
+        let has_other_home = has_possible_other_home(self.server, sample.len(), &homes);
         while evidence.referenced_count == 0 && !batch.is_empty() && !is_deleted {
             evidence = self.collect_own_evidence(target, scope, &batch).await?;
             if 2 * evidence.needed_count > batch.len() && !has_other_home {
@@ -284,6 +292,7 @@ mod tests {
             ([6, 9, 0], [9, 0, 0], None, "an exclusion has shifted the owner's homes to this server"),
             ([9, 6, 0], [9, 0, 0], Some(false), "an extension has shifted this server's homes"),
             ([0, 9, 0], [9, 2, 0], None, "this server is one of the owner's substitutes"),
+            ([9, 9, 0], [9, 2, 0], None, "an exclusion has also made it a home of all copies"),
             ([0, 9, 0], [9, 7, 2], None, "the owner's drain to this server is incomplete"),
             ([2, 4, 3], [9, 7, 2], Some(false), "the placement is unknown, and most copies are needed"),
             ([2, 5, 2], [9, 0, 5], None, "the placement is unknown, and a substitute has lost a disk"),
