@@ -1,7 +1,7 @@
 """An attempt must fail if a restore has lost the second `with` block of a counted worker that has exited.
 
 The worker leaves its first block before the backup, which thus equals that of a worker with only one block.
-Promises: FM11, CK1. Kind: a restored pool. CASE_CONTROL=1 only restarts the pool.
+Promises: FM11, CK1. Kind: a restored pool. CASE_CONTROL=1 only restarts the pool between the blocks, and the commit must succeed.
 """
 
 import pickle
@@ -33,11 +33,11 @@ def check_behaviour(pool: LocalPool) -> str:
         run_process("cp", "-a", "--sparse=always", pool.directory, "backup", check=True)
         pool.start_servers()
         assert_equal(worker.communicate()[0], "closed\n", "the output of the second block")
-    pool.stop_servers()
     if not IS_CONTROL:
+        pool.stop_servers()
         shutil.rmtree(pool.directory)
         shutil.move("backup", pool.directory)
-    pool.start_servers()
+        pool.start_servers()
     try:
         attempt.commit()
     except epochstore.ConditionFailedError as error:

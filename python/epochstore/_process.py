@@ -32,6 +32,8 @@ _COMMIT_TIMEOUT_SECONDS = 600.0
 _CLEANUP_TIMEOUT_SECONDS = 3.0
 # Upper bound of the waits while Ctrl-C or `sys.exit` unwinds the stack.
 _INTERRUPT_TIMEOUT_SECONDS = 1.0
+# A process remembers the connections of this many attempts, the latest that it has joined.
+_ATTEMPT_CONNECTION_COUNT_MAX = 64
 
 
 class ConnectionOptions(NamedTuple):
@@ -54,6 +56,7 @@ class ProcessState:
         # The start time and the error of the last failed attempt.
         self._connect_failures: dict[tuple[str, ConnectionOptions], tuple[float, Error]] = {}
         self._connections: dict[tuple[str, ConnectionOptions], tuple[object, _native.Pool]] = {}
+        self._attempt_connections: dict[bytes, _native.Pool] = {}
         self._open_readers: set[_native.Reader] = set()
         self._cleanup_deadlines: dict[_native.Task, float] = {}
         self._exit_finalizer: multiprocessing.util.Finalize[None] | None = None
@@ -81,6 +84,14 @@ class ProcessState:
                     self._connect_failures[key] = (attempt_time, copy.copy(error))
                     raise
             return entry[1]
+
+    def select_attempt_connection(self, handle: bytes, connection: _native.Pool) -> _native.Pool:
+        """Return the first `connection` of the attempt `handle`. Servers refuse it if a restore has lost its writes."""
+        with self.attach_lock:
+            connection = self._attempt_connections.setdefault(handle, connection)
+            if len(self._attempt_connections) > _ATTEMPT_CONNECTION_COUNT_MAX:
+                del self._attempt_connections[next(iter(self._attempt_connections))]
+            return connection
 
     def track_reader(self, owner: object, reader: _native.Reader) -> None:
         """Release `reader` when `owner` is collected, or at exit."""

@@ -433,7 +433,8 @@ class CheckpointWriter(Handle[_LocalWriter]):
         return f"<epochstore.CheckpointWriter step={self.step}>"
 
     def _attach_native(self) -> _LocalWriter:
-        native, writer_id = self.pool._get_native().attach_writer(self._handle), get_process_state().writer_id
+        connection = get_process_state().select_attempt_connection(self._handle, self.pool._get_native())
+        native, writer_id = connection.attach_writer(self._handle), get_process_state().writer_id
         # The commit counts the owner's process by itself.
         return _LocalWriter(native, is_owner=False, writer_id=None if writer_id == self._owner_id else writer_id)
 

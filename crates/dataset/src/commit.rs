@@ -47,8 +47,8 @@ pub(crate) struct Ownership {
     pub(crate) restored_version: Option<CatalogVersion>,
     /// That of the pool's last start at the beginning.
     pub(crate) cold_start_branch: Option<u64>,
-    /// Whether the writer count was set to 1, which says nothing about the writers that attach.
-    pub(crate) counts_only_owner: AtomicBool,
+    /// Whether the handle was exported.
+    pub(crate) is_shared: AtomicBool,
     /// The least count of writers that must close, this process included, or [`UNKNOWN_WRITER_COUNT`].
     pub(crate) writer_count: AtomicU32,
     pub(crate) inherited_arrays: ArraySources,
@@ -130,10 +130,8 @@ impl Ownership {
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
         self.verify_no_accepted_loss()?;
-        let (closes, writer_count) = (CloseSet::from_states(&states), self.writer_count.load(Ordering::SeqCst));
-        if writer_count == UNKNOWN_WRITER_COUNT || self.counts_only_owner.load(Ordering::SeqCst) {
-            self.verify_no_cold_start()?;
-        }
+        let closes = CloseSet::from_states(&states, self.find_cold_start());
+        let writer_count = self.writer_count.load(Ordering::SeqCst);
         let stored = Box::pin(self.store_manifest(states)).await?;
         let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
@@ -192,17 +190,11 @@ impl Ownership {
         Some(checkpoint.load_manifest().await.ok()??.index.manifest.clone())
     }
 
-    /// A start of the whole pool may have been from a backup, which has no trace of the writers that finished after it.
-    /// Only a count reveals those: the coverage does not show their overwrites and attributes.
-    fn verify_no_cold_start(&self) -> Result<()> {
-        if self.run.get_container().get_pool().get_session().get_cold_start_branch() == self.cold_start_branch {
-            return Ok(());
-        }
-        Err(Error::ConditionFailed(format!(
-            "step {} cannot commit: the whole pool was restarted or restored since the attempt began; write the step \
-             again, and set writer_count to the number of all writers to survive a restart",
-            self.attempt.step
-        )))
+    /// Returns the branch of the whole pool's last start, if a restore at it can have discarded writes of other handles. Servers
+    /// refuse this session if it has lost writes itself.
+    fn find_cold_start(&self) -> Option<u64> {
+        let branch = self.run.get_container().get_pool().get_session().get_cold_start_branch();
+        branch.filter(|_| branch != self.cold_start_branch && self.is_shared.load(Ordering::SeqCst))
     }
 
     /// An old disk has no trace of the ranks that flushed after it.

@@ -97,14 +97,19 @@ impl WriterState {
     }
 }
 
-/// An attached handle's statement that it has finished. It is stored after all the handle's data, and never changes. A
-/// handle that writes again needs another one.
+/// An attached handle's statement that it has finished. It is stored after all the handle's data. A handle that writes again
+/// needs another one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CloseRecord {
     /// The count of the handle's [`FlushRecord`]s since its previous close.
     pub(crate) stream_count: u64,
     /// The writer count is compared with the count of distinct ids.
     pub(crate) writer_id: Option<u64>,
+    /// Whether the writer cannot write again.
+    pub(crate) is_permanent: bool,
+    /// The last start of the whole pool that the writer knew. It has made no write that a restore at that start discarded,
+    /// because servers refuse the session of such a write.
+    pub(crate) cold_start_branch: Option<u64>,
 }
 
 /// Consecutive units that were removed, because later pieces have all their elements.

@@ -121,8 +121,11 @@ impl CheckpointWriter {
     /// of its variables, and every variable of the latest checkpoint.
     pub fn export_handle(&self) -> WriterHandle {
         let handle = self.prepare_handle();
-        if let Some(ownership) = self.shared.ownership.as_ref().filter(|_| !handle.options.has_writer_count) {
-            ownership.writer_count.store(UNKNOWN_WRITER_COUNT, Ordering::SeqCst);
+        if let Some(ownership) = &self.shared.ownership {
+            ownership.is_shared.store(true, Ordering::SeqCst);
+            if !handle.options.has_writer_count {
+                ownership.writer_count.store(UNKNOWN_WRITER_COUNT, Ordering::SeqCst);
+            }
         }
         handle
     }
@@ -139,10 +142,7 @@ impl CheckpointWriter {
     /// is one writer, and each [`Self::attach`] creates another. Call it once, before [`Self::export_handle`].
     pub fn set_writer_count(&self, writer_count: NonZeroU32) -> Result<()> {
         match (&self.shared.ownership, self.shared.attach_options.set(self.build_attach_options(true))) {
-            (Some(ownership), Ok(())) => {
-                ownership.writer_count.store(writer_count.get(), Ordering::SeqCst);
-                ownership.counts_only_owner.store(writer_count == NonZeroU32::MIN, Ordering::SeqCst);
-            }
+            (Some(ownership), Ok(())) => ownership.writer_count.store(writer_count.get(), Ordering::SeqCst),
             _ => {
                 return Err(Error::InvalidArgument(format!(
                     "writer_count={writer_count} is refused: only the process that began step {} can set it, once, and \
@@ -340,6 +340,15 @@ impl CheckpointWriter {
         }
         let has_commit = self.shared.commit.lock().await.is_some();
         if has_commit { self.commit().await.map(drop) } else { self.abort().await }
+    }
+
+    /// Like [`Self::close`], but an attached handle and its clones then refuse every put. Such a close remains valid across a
+    /// restart of the whole pool before the commit.
+    pub async fn close_permanently(&self) -> Result<()> {
+        if self.is_attached() {
+            self.shared.output.close();
+        }
+        self.close().await
     }
 
     /// Closes an attached handle, for a binding whose writers have several handles. Those with one `writer_id` are one writer

@@ -52,7 +52,10 @@ static int share_checkpoint(MPI_Comm comm, epochstore_handle run, epochstore_han
         char bytes[EPOCHSTORE_EXPORT_BYTES_MAX];
     } exported = {0, ""};
     int is_root = get_rank(comm) == ROOT_RANK;
-    if (is_root && status == EPOCHSTORE_OK) {
+    int rank_count = 0;
+    if (status == EPOCHSTORE_OK) status = check_mpi(MPI_Comm_size(comm, &rank_count));
+    // An export with a writer count of 1 would declare writers that are not counted.
+    if (is_root && status == EPOCHSTORE_OK && rank_count > 1) {
         status = epochstore_export_checkpoint(opened, exported.bytes, sizeof exported.bytes, &exported.length);
     }
     int mpi_status = check_mpi(MPI_Bcast(&exported, sizeof exported, MPI_BYTE, ROOT_RANK, comm));

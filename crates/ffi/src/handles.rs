@@ -131,7 +131,7 @@ pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
         }
         match access_table(handle, || TABLE.write().remove(&handle))? {
             Entry::Run(run) => run.block_on(run.wait_for_commits())?,
-            Entry::Writer(writer) => writer.block_on(writer.close())?,
+            Entry::Writer(writer) => writer.block_on(writer.close_permanently())?,
             Entry::Reader(reader) => reader.checkpoint.block_on(async {
                 reader.checkpoint.close().await;
                 reader.checkpoint.wait_for_gets().await

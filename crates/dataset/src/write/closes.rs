@@ -19,29 +19,32 @@ const POLL_DELAY_MAX: Duration = Duration::from_millis(250);
 pub(super) struct PendingClose {
     record: CloseRecord,
     last_stream: Option<Stream>,
-    has_writer_id: bool,
+    has_changed: bool,
 }
 
 impl PendingClose {
     pub(super) fn add_stream(&mut self, stream: &Stream) {
         self.record.stream_count += 1;
         self.last_stream = Some(stream.clone());
+        self.has_changed = true;
     }
 
-    /// Only the first `writer_id` of a handle is recorded.
-    pub(super) fn set_writer_id(&mut self, writer_id: u64) {
-        if !std::mem::replace(&mut self.has_writer_id, true) {
-            self.record.writer_id = Some(writer_id);
-        }
+    /// All later records have the first `writer_id` of the handle.
+    pub(super) fn set_writer_id(&mut self, writer_id: u64, is_permanent: bool) {
+        self.has_changed |= self.record.writer_id.is_none() || self.record.is_permanent != is_permanent;
+        self.record.writer_id.get_or_insert(writer_id);
+        self.record.is_permanent = is_permanent;
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.record == CloseRecord::default()
+        !self.has_changed
     }
 
     /// Returns the record to store, and the last stream that it closes.
     pub(super) fn take_record(&mut self) -> (CloseRecord, Option<Stream>) {
-        (std::mem::take(&mut self.record), self.last_stream.take())
+        self.has_changed = false;
+        let stream_count = std::mem::take(&mut self.record.stream_count);
+        (CloseRecord { stream_count, ..self.record }, self.last_stream.take())
     }
 }
 
@@ -50,15 +53,18 @@ pub(crate) struct CloseSet {
     /// The count of the streams of attached handles.
     stream_count: u64,
     closes: Vec<CloseRecord>,
+    /// The branch of the whole pool's last start, if that was during the attempt.
+    cold_start_branch: Option<u64>,
 }
 
 impl CloseSet {
-    pub(crate) fn from_states(states: &[WriterState]) -> Self {
+    pub(crate) fn from_states(states: &[WriterState], cold_start_branch: Option<u64>) -> Self {
         let streams =
             states.iter().filter(|state| matches!(state, WriterState::Flushed(record) if !record.is_from_owner));
         Self {
             stream_count: streams.count() as u64,
             closes: states.iter().filter_map(WriterState::find_close).collect(),
+            cold_start_branch,
         }
     }
 
@@ -83,10 +89,25 @@ impl CloseSet {
         self.closes.iter().map(|close| close.stream_count).fold(0, u64::saturating_add)
     }
 
+    /// Counts the owner, and the writers that have a close which satisfies `is_counted`.
+    fn count_writers(&self, is_counted: impl Fn(&&CloseRecord) -> bool) -> usize {
+        1 + foldhash::HashSet::from_iter(self.closes.iter().filter(is_counted).filter_map(|close| close.writer_id))
+            .len()
+    }
+
+    /// A start of the whole pool may have been from a backup, which has no trace of later writes. The coverage would not show
+    /// lost overwrites and attributes. So every writer must be known, and have a close that no discarded write can follow.
+    fn may_lack_writes(&self, writer_count: u32) -> bool {
+        let is_conclusive =
+            |close: &&CloseRecord| close.is_permanent || close.cold_start_branch == self.cold_start_branch;
+        let counts = || [self.count_writers(|_| true), self.count_writers(is_conclusive)];
+        // In a shared attempt, a count of 1 states nothing about the other writers.
+        self.cold_start_branch.is_some() && (writer_count <= 1 || counts() != [writer_count as usize; 2])
+    }
+
     fn describe_defect(&self, writer_count: u32) -> Option<String> {
         let closed_stream_count = self.count_closed_streams();
-        let closed_writer_count =
-            1 + foldhash::HashSet::from_iter(self.closes.iter().filter_map(|close| close.writer_id)).len();
+        let closed_writer_count = self.count_writers(|_| true);
         if closed_stream_count < self.stream_count {
             Some(format!(
                 "no close has followed {} flushes: a rank has died, or must close its handle or leave its `with` block \
@@ -95,12 +116,16 @@ impl CloseSet {
             ))
         } else if closed_stream_count > self.stream_count {
             Some(format!("its ranks made {closed_stream_count} flushes, but the pool has only {}", self.stream_count))
+        } else if closed_writer_count < writer_count as usize {
+            Some(format!(
+                "writer_count={writer_count}, but only {closed_writer_count} writers have closed; a Python process \
+                 counts once, when it leaves a `with` block or calls close()"
+            ))
         } else {
-            (closed_writer_count < writer_count as usize).then(|| {
-                format!(
-                    "writer_count={writer_count}, but only {closed_writer_count} writers have closed; a Python process \
-                     counts once, when it leaves a `with` block or calls close()"
-                )
+            self.may_lack_writes(writer_count).then(|| {
+                "the whole pool was restarted or restored since the attempt began, so write the step again; a shared \
+                 attempt survives that only if writer_count is exact, and each writer closes permanently or after the start"
+                    .into()
             })
         }
     }
@@ -113,12 +138,34 @@ mod tests {
     #[test]
     fn closes_must_match_the_streams_and_the_writer_count() {
         let closes = [(2, Some(7)), (1, Some(7)), (1, None), (0, Some(8))];
-        let closes = closes.map(|(stream_count, writer_id)| CloseRecord { stream_count, writer_id });
-        let describe_defect =
-            |stream_count, writer_count| CloseSet { stream_count, closes: closes.into() }.describe_defect(writer_count);
+        let closes =
+            closes.map(|(stream_count, writer_id)| CloseRecord { stream_count, writer_id, ..Default::default() });
+        let describe_defect = |stream_count, writer_count| {
+            CloseSet { stream_count, closes: closes.into(), cold_start_branch: None }.describe_defect(writer_count)
+        };
         assert_eq!(describe_defect(4, 3), None);
         assert!(describe_defect(4, 4).unwrap().contains("only 3 writers"));
         assert!(describe_defect(5, 3).unwrap().contains("no close has followed 1 flushes"));
         assert!(describe_defect(3, 3).unwrap().contains("the pool has only 3"));
+    }
+
+    #[test]
+    fn a_cold_start_requires_an_exact_count_of_conclusive_closes() {
+        let may_lack_writes = |closes: &[(u64, bool, u64)], writer_count| {
+            let closes = closes.iter().map(|&(writer_id, is_permanent, branch)| CloseRecord {
+                stream_count: 0,
+                writer_id: Some(writer_id),
+                is_permanent,
+                cold_start_branch: Some(branch),
+            });
+            CloseSet { stream_count: 0, closes: closes.collect(), cold_start_branch: Some(2) }
+                .may_lack_writes(writer_count)
+        };
+        let (permanent, earlier, later) = ((7, true, 1), (8, false, 1), (8, false, 2));
+        assert!(!may_lack_writes(&[permanent, earlier, later], 3));
+        assert!(may_lack_writes(&[permanent, earlier], 3));
+        assert!(may_lack_writes(&[permanent, earlier], 2));
+        assert!(may_lack_writes(&[permanent, later], 2));
+        assert!(may_lack_writes(&[], 1));
     }
 }

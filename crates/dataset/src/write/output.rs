@@ -106,8 +106,9 @@ impl Output {
 
     pub(crate) fn check_open(&self) -> Result<()> {
         if self.is_closed.load(Ordering::SeqCst) {
-            let step = self.step;
-            return Err(Error::InvalidArgument(format!("the attempt at step {step} was already committed or aborted")));
+            let (step, action) =
+                (self.step, if self.is_owner { "committed or aborted" } else { "closed by this handle" });
+            return Err(Error::InvalidArgument(format!("the attempt at step {step} was already {action}")));
         }
         Ok(())
     }
@@ -140,7 +141,7 @@ impl Output {
     pub(crate) async fn flush_and_close(self: &Arc<Self>, writer_id: Option<u64>) -> Result<()> {
         let slot = self.stream.clone().lock_owned().await;
         if let Some(writer_id) = writer_id.filter(|_| self.has_writer_count) {
-            self.pending_close.lock().set_writer_id(writer_id);
+            self.pending_close.lock().set_writer_id(writer_id, self.is_closed.load(Ordering::SeqCst));
         }
         self.run_flush(slot, !self.is_owner && self.block_count.load(Ordering::SeqCst) == 0).await
     }

@@ -44,16 +44,40 @@ impl StateWriter {
     ) -> Result<()> {
         let (object, mut batch) = (&self.object, self.object.get_container().begin_batch());
         put_parts(&mut batch, object, &stream.find_colocated_dkey(SCHEMA_DKEY_PREFIX), &record.schema_digest, schema)?;
+        let close = close.map(|close| CloseRecord { cold_start_branch: self.get_cold_start_branch(), ..close });
         if let Some(state) = close.map(WriterState::Closed) {
             let (dkey, akey) = build_state_key(stream, &state);
             batch.put_value(object, &dkey, &akey, encode_record(&state))?;
         }
-        self.commit_state(batch, stream, &WriterState::Flushed(record.into())).await
+        self.commit_state(batch, stream, &WriterState::Flushed(record.into())).await?;
+        match close.filter(|close| self.is_outdated(close)) {
+            Some(close) => self.store_close(stream, close).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Stores `close`, and repeats that if the request has revealed a start of the whole pool.
+    pub(super) async fn store_close(&self, stream: &Stream, mut close: CloseRecord) -> Result<()> {
+        loop {
+            close.cold_start_branch = self.get_cold_start_branch();
+            self.commit_close(stream, close).await?;
+            if !self.is_outdated(&close) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn is_outdated(&self, close: &CloseRecord) -> bool {
+        close.writer_id.is_some() && !close.is_permanent && close.cold_start_branch != self.get_cold_start_branch()
+    }
+
+    fn get_cold_start_branch(&self) -> Option<u64> {
+        self.object.get_container().get_pool().get_session().get_cold_start_branch()
     }
 
     /// Stores `close` beside the record of `stream`. While that record exists, a commit may be waiting for the close, which
     /// therefore passes the commit's fence.
-    pub(super) async fn store_close(&self, stream: &Stream, close: CloseRecord) -> Result<()> {
+    async fn commit_close(&self, stream: &Stream, close: CloseRecord) -> Result<()> {
         let state = WriterState::Closed(close);
         let refusal = match self.store_state(stream, &state).await {
             Err(error @ Error::Fenced { .. }) => error,

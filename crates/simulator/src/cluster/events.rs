@@ -149,6 +149,7 @@ impl Cluster {
         }
         let actions: Vec<_> = std::iter::from_fn(|| host.poll_action()).collect();
         actions.into_iter().for_each(|action| self.execute_action(instance, action));
+        self.record_resumed_groups();
     }
 
     fn execute_action(&mut self, sender: ServerInstance, action: Action) {

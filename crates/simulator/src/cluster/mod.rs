@@ -3,6 +3,7 @@
 mod backup;
 mod clocks;
 mod events;
+mod outages;
 mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use rand::{Rng, SeedableRng};
 
 pub use self::backup::Backup;
 use self::events::Delivery;
+use self::outages::Outages;
 pub use self::server::{Disk, Server};
 
 /// The only container of a new cluster.
@@ -109,6 +111,7 @@ pub struct Cluster {
     /// How often each rare event has happened.
     pub counters: Counters,
     pool: PoolState,
+    outages: Outages,
     /// The pool service's time and the virtual time when the service was last called.
     last_pool_call: (Duration, Duration),
     configure_host: HostConfigurator,
@@ -164,6 +167,7 @@ impl Cluster {
             written_bytes: 0,
             counters: Counters::new(),
             pool,
+            outages: Outages::default(),
             last_pool_call: (START_TIME, Duration::ZERO),
             configure_host,
             queue: BTreeMap::new(),
@@ -253,6 +257,7 @@ impl Cluster {
     /// Ends the server's process, and loses a random suffix of its unsynced writes.
     pub fn crash_server(&mut self, id: ServerId) {
         self.servers[id.0 as usize].end_process(&mut self.rng);
+        self.record_stopped_groups();
         for (token, _) in self.pending_tokens.extract_if(.., |_, server| *server == id) {
             self.replies.insert(token, Err(Error::OutcomeUnknown(format!("server {id} crashed"))));
         }

@@ -118,7 +118,7 @@ impl Client {
                 let is_computed = !age.is_zero() && epoch > self.items.get_creation_epoch();
                 match self.read_groups(&groups, Some(epoch.max(self.items.get_creation_epoch()))).await {
                     // No server has issued it, so it can be in a restart gap of every group, like a discarded one.
-                    Err(Error::EpochReclaimed { .. }) if is_computed && self.has_restart_per_group() => {
+                    Err(Error::EpochReclaimed { .. }) if is_computed && self.is_in_outage_of_all_groups(epoch) => {
                         self.world.count_event("error: computed epoch refused after a restart");
                         Ok(())
                     }
@@ -129,9 +129,14 @@ impl Client {
         }
     }
 
-    fn has_restart_per_group(&self) -> bool {
-        let cluster = self.world.get_cluster();
-        cluster.counters.get("log of a restarted replica adopted") >= Some(&(cluster.list_groups().len() as u64))
+    /// Returns whether every group has lost all its processes, and acknowledged no write from `epoch` until it resumed.
+    fn is_in_outage_of_all_groups(&self, epoch: Epoch) -> bool {
+        let (cluster, history) = (self.world.get_cluster(), self.world.history.borrow());
+        cluster.list_groups().into_iter().all(|group| {
+            cluster
+                .find_resume_epoch(group, epoch)
+                .is_some_and(|end| !history.has_acknowledged_write(group, epoch..end))
+        })
     }
 
     fn draw_regions(&self, groups: &[GroupId]) -> Vec<Region> {

@@ -1,6 +1,7 @@
 //! What clients sent and received, and its check against a model that applies the writes in epoch order.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use epochstore_protocol::{CommitId, Epoch, GroupId};
 
@@ -72,6 +73,11 @@ impl History {
     /// Returns the epoch that an operation on `groups` must include if it starts now.
     pub fn get_acknowledged_epoch(&self, groups: &[GroupId]) -> Epoch {
         groups.iter().filter_map(|group| self.acknowledged_epochs.get(group)).copied().max().unwrap_or_default()
+    }
+
+    pub fn has_acknowledged_write(&self, group: GroupId, epochs: Range<Epoch>) -> bool {
+        let mut writes = self.writes.iter().filter(|write| write.groups.contains(&group));
+        writes.any(|write| matches!(write.outcome, Outcome::Acknowledged(epoch) if epochs.contains(&epoch)))
     }
 
     pub fn begin_write(&mut self, updates: Vec<Update>, groups: Vec<GroupId>, fence_token: Option<u64>) -> WriteId {
