@@ -33,7 +33,8 @@ def check_behaviour(pool):
     for path in filler_paths:
         run_process("dd", "if=/dev/zero", f"of={path}", "bs=4096")
     pool.start_servers()
-    attempt = pool.open_run().begin_checkpoint(1)
+    # Without a writer_count, the coverage check alone would refuse the commit.
+    attempt = pool.open_run().begin_checkpoint(1, writer_count=1)
     attempt.define("field", (2, 1024), "u8", fill_value=0)
     handle = pickle.dumps(attempt)
     attempt.flush()

@@ -23,7 +23,8 @@ with pickle.loads(bytes.fromhex(sys.argv[1])) as rank:
 
 def check_behaviour(pool):
     servers, indexes = ServerProcesses(pool).adopt_cluster(), set(range(pool.server_count))
-    attempt = pool.open_run().begin_checkpoint(1)
+    # Without a writer_count, the coverage check alone would refuse the commit.
+    attempt = pool.open_run().begin_checkpoint(1, writer_count=1)
     attempt.define("field", (2, 1024), "u8", fill_value=0)
     handle = pickle.dumps(attempt)
     attempt.flush()

@@ -2,7 +2,7 @@
 
 The process that commits sends no request between the copy and the restore.
 Promises: FM11 (lost data is an error, never a fill value), CK1. Kind: a restored pool.
-CASE_CONTROL=1 only restarts the pool, and sets the writer count with which an attempt survives that.
+CASE_CONTROL=1 only restarts the pool before the rank writes, and sets the writer count with which an attempt survives that.
 """
 
 import pickle
@@ -19,7 +19,8 @@ with pickle.loads(bytes.fromhex(sys.argv[1])) as rank:
 
 
 def check_behaviour(pool, keeps_run_markers=False):
-    attempt = pool.open_run().begin_checkpoint(1, writer_count=2 if IS_CONTROL else None)
+    # Without a writer_count, the coverage check alone would refuse the commit.
+    attempt = pool.open_run().begin_checkpoint(1, writer_count=2 if IS_CONTROL else 1)
     attempt.define("field", (2, 1024), "u8", fill_value=0)
     handle = pickle.dumps(attempt)
     attempt.flush()
@@ -29,11 +30,11 @@ def check_behaviour(pool, keeps_run_markers=False):
         run_process("ln", "--force", path, "backup" / path.relative_to(pool.directory), check=True)
     pool.start_servers()
     run_python("-c", RANK_SOURCE, handle.hex(), check=True)
-    pool.stop_servers()
     if not IS_CONTROL:
+        pool.stop_servers()
         shutil.rmtree(pool.directory)
         shutil.move("backup", pool.directory)
-    pool.start_servers()
+        pool.start_servers()
     try:
         attempt["field"][1] = 2
         attempt.commit()

@@ -28,7 +28,8 @@ def check_behaviour(pool):
         for index in range(pool.server_count)
     ]
     pool.start_servers()
-    attempt = pool.open_run().begin_checkpoint(1)
+    # Without a writer_count, the coverage check alone would refuse the commit.
+    attempt = pool.open_run().begin_checkpoint(1, writer_count=1)
     attempt.define("field", (2, 1024), "u8", fill_value=0)
     handle = pickle.dumps(attempt)
     time.sleep(1)
