@@ -15,8 +15,9 @@ The marker is deleted. Every start of the whole pool is a possible restore.
 | what outlives a restore | why it is safe |
 |---|---|
 | a process that used the discarded history | Its handshake names a [branch](bugs/recovery/discarded-histories.md) that the pool lacks. |
-| a saved epoch, and so an exported reader, a snapshot's files or a pickled Zarr store | The groups refuse the epoch. |
-| an attempt with a writer count | A lost writer's close is missing. |
+| a saved epoch, a snapshot's files or a pickled Zarr store | The groups refuse the epoch. |
+| an exported reader | Likewise. If the epoch is issued again, it still lacks the manifest, whose stream has a random id (`early_clocks_redirect_exported_reader`). |
+| an attempt with a writer count | Each writer needs a close that is permanent, or names the last start. A surplus writer fails the commit. |
 | a shared attempt without a count, or with a count of 1 | It fails after any start of the whole pool. |
 | an array's handle | It is [stale](bugs/recovery/handles-after-restore.md) after any start of a leader's process. |
 | a container's id | Each branch begins its ids at a [random distance](bugs/recovery/reused-container-ids.md). |
@@ -31,7 +32,7 @@ intersection of the answers. In the simulator the first read costs two messages,
 
 ## Options
 
-These were compared by reasoning, and only the chosen one was built.
+Options without a case were compared by reasoning alone.
 
 | option | why not |
 |---|---|
@@ -40,6 +41,9 @@ These were compared by reasoning, and only the chosen one was built.
 | The client asks all groups | Each of 40,000 ranks would ask, for a checkpoint whose commit spanned a restart. |
 | The groups compare their gaps at the start | Groups squared messages, and one missing group would stop all. |
 | Only the coverage check for attempts without a count | It passes the three cases, but misses a lost overwrite, which the marker detected (`counted_attempt_survives_only_restart`). |
+| Any close counts after a start | Built first, and wrong: a writer can close before the backup and write again after it (`restore_drops_writes_after_close`). |
+| Every close is permanent | A Python worker closes after each task, and cannot know its last one. |
+| A Python worker attaches through its newest connection | A replaced pool file let it close after losing an earlier task (`restore_drops_reconnected_worker_puts`). It keeps one connection per attempt. |
 | Readers verify their snapshot after every start | The reader of a deleted checkpoint would fail after a plain restart, despite its lease. |
 | Any unregistered leader marks a cold start | One restarted leader that is elected again would fail attempts. No voter that answers may be registered. |
 
@@ -49,9 +53,9 @@ starts again. A candidate can get the horizon, and is now replaced if its reques
 ## Limits
 
 - A gap ends at the pool time. If the clocks are set back too, the pool issues the discarded epochs again, and nothing in it
-  differs from a pool in which that time has not passed yet.
+  differs from a pool in which that time has not passed yet (`early_clocks_reissue_discarded_epoch`).
 - An epoch that a program computes from a time between the pool's last write and its restart is refused.
-- A counted writer that closes before the backup, and writes again after it, leaves the backup of a writer that had finished
-  (`restore_drops_writes_after_close`). So do writers beyond the count. The marker detected these if the restore copied files. Refusing
-  them needs the failure of every attempt after a power loss.
+- A count above 1 is taken for exact unless more writers have closed. If a restore loses exactly the surplus writers, the commit succeeds
+  (`restore_drops_uncounted_writer`). The marker detected that if the restore copied files. Refusing it needs the failure of every
+  shared attempt after a power loss.
 - A group keeps 4,096 gaps, and reads in older ones without verification.
