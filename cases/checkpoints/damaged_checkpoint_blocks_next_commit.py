@@ -14,28 +14,32 @@ from support import IS_CONTROL, assert_success, assert_true, capture_refusal, ru
 VARIABLE_NAMES = [os.urandom(200).hex() for _ in range(1000)]
 
 
-def write_step(run, step):
+def write_step(run, step, writer_count):
     ghost_count = 0 if IS_CONTROL else 1
-    with run.begin_checkpoint(step) as checkpoint, attach_copy(checkpoint) as worker:
+    with run.begin_checkpoint(step, writer_count=writer_count) as checkpoint, attach_copy(checkpoint) as worker:
         for name in VARIABLE_NAMES:
             checkpoint.define(name, (8,), "i8")[: 4 + ghost_count] = step
             worker.define(name, (8,), "i8")[4 - ghost_count :] = step
 
 
 def check_behaviour(pool):
-    run = pool.open_run(timeout=10)
-    write_step(run, 1)
+    # The commit checks the coverage differently with and without a writer count.
+    runs = {writer_count: pool.open_run(f"run-{writer_count}", timeout=10) for writer_count in (None, 1)}
+    for writer_count, run in runs.items():
+        write_step(run, 1, writer_count)
     for directory in pool.list_data_directories()[:3]:
         for path in directory.glob("segment-*"):
             with open(path, "r+b") as file:
                 file.write(bytes(path.stat().st_size))
                 os.fsync(file.fileno())
-    error = capture_refusal(
-        lambda: list(pool.open_run(timeout=10).open_checkpoint(step=1)), epochstore.DataUnreadableError
-    )
-    assert_true(error, "unexpected success of opening the damaged checkpoint")
-    with assert_success("the complete step 2"):
-        write_step(run, 2)
+    for writer_count, run in runs.items():
+        reader_run = pool.open_run(f"run-{writer_count}", timeout=10)
+        error = capture_refusal(
+            lambda run=reader_run: list(run.open_checkpoint(step=1)), epochstore.DataUnreadableError
+        )
+        assert_true(error, "unexpected success of opening the damaged checkpoint")
+        with assert_success(f"the complete step 2 with {writer_count=}"):
+            write_step(run, 2, writer_count)
     return "step 2 has committed"
 
 

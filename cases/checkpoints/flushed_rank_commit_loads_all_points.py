@@ -1,8 +1,8 @@
 """The commit of sparse, scattered variables with a fill value must not load every rank's points into the owner.
 
-A C rank puts 30% of the points of 4 variables, then 31% in step 2. There it only flushes, so the commit must be refused.
+A C rank puts 30% of the points of 4 variables, then 31% in step 2. Without a writer count, that commit is refused.
 The owner puts nothing. Its peak memory in step 2 must not exceed that of step 1 by more than 192 MiB.
-Promise: LI14 (checkpoint metadata stays within 192 MiB). Fault: none. The control closes the handle before the commit.
+Promise: LI14 (checkpoint metadata stays within 192 MiB). Fault: none. The control sets the writer count in both steps.
 """
 
 from checkpoints_support import compile_c_program
@@ -25,11 +25,11 @@ static const uint8_t fill_value = 255;
 static int64_t points[ELEMENT_COUNT];
 static uint8_t values[ELEMENT_COUNT];
 
-// Two ranks write one checkpoint, and the owner prints its peak memory in MiB. The arguments are step and closes_early.
+// Two ranks write one checkpoint, and the owner prints its peak memory in MiB. The arguments are step and has_count.
 int main(int argument_count, char **arguments) {
     const int64_t step = atoi(arguments[1]);
     char exported[EPOCHSTORE_EXPORT_BYTES_MAX], byte = 0;
-    int sockets[2], closes_early = atoi(arguments[2]);
+    int sockets[2], has_count = atoi(arguments[2]);
     socketpair(AF_UNIX, SOCK_SEQPACKET, 0, sockets);
     const int rank = fork() == 0, peer = sockets[rank];
     close(sockets[!rank]);
@@ -38,10 +38,10 @@ int main(int argument_count, char **arguments) {
     CHECK(epochstore_open_run(NULL, "run", 0, &run));
     if (rank == 0) {
         CHECK(epochstore_begin_checkpoint(run, step, NULL, &checkpoint));
-        if (closes_early) CHECK(epochstore_set_writer_count(checkpoint, 2));
+        if (has_count) CHECK(epochstore_set_writer_count(checkpoint, 2));
         CHECK(epochstore_export_checkpoint(checkpoint, exported, sizeof exported, &length));
         if (write(peer, exported, length) < 0 || read(peer, &byte, 1) != 1) return 4;
-        CHECK(epochstore_commit(checkpoint) != (closes_early ? EPOCHSTORE_OK : EPOCHSTORE_ERROR_INCOMPLETE));
+        CHECK(epochstore_commit(checkpoint) != (has_count ? EPOCHSTORE_OK : EPOCHSTORE_ERROR_INCOMPLETE));
         close(peer);
         wait(NULL);
         struct rusage usage;
@@ -60,9 +60,8 @@ int main(int argument_count, char **arguments) {
         CHECK(epochstore_define(checkpoint, &field));
         CHECK(epochstore_put_extents(checkpoint, name, &extents, EPOCHSTORE_UINT8, values, extents.extent_count, 0));
     }
-    CHECK(closes_early ? epochstore_close(checkpoint) : epochstore_flush(checkpoint));
+    CHECK(epochstore_close(checkpoint));
     if (write(peer, &byte, 1) != 1 || read(peer, &byte, 1) != 0) return 4;
-    if (!closes_early) epochstore_close(checkpoint);
     return 0;
 }
 """

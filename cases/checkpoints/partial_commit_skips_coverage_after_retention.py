@@ -20,7 +20,8 @@ DELAYS_SECONDS = [0.1, 0.05, 0.2, 0, 0.02, 0.4, 0.1]
 
 def write_attempt(run, step, is_complete):
     """Write scattered points from two ranks, whose parts overlap and differ in each step."""
-    checkpoint, generator = run.begin_checkpoint(step), numpy.random.default_rng(step)
+    # Without a count, the commit would not compare its coverage with an earlier checkpoint's.
+    checkpoint, generator = run.begin_checkpoint(step, writer_count=1), numpy.random.default_rng(step)
     ranks = [checkpoint, attach_copy(checkpoint)]
     with ranks[1]:
         for index in range(VARIABLE_COUNT):

@@ -11,7 +11,9 @@ from support import IS_CONTROL, assert_true, capture_refusal, run_case, run_pyth
 WORKER_SOURCE = """
 import pathlib, pickle, sys
 for _ in range(int(sys.argv[1])):
-    pickle.loads(pathlib.Path("field.pickle").read_bytes())[0] = 2
+    variable = pickle.loads(pathlib.Path("field.pickle").read_bytes())
+    variable[0] = 2
+    variable.checkpoint.close()
 """
 
 
@@ -19,7 +21,9 @@ def check_behaviour(pool):
     checkpoint = pool.open_run().begin_checkpoint(1, writer_count=3)
     Path("field.pickle").write_bytes(pickle.dumps(checkpoint.define("field", (2,), "i8", fill_value=-1)))
     run_python("-c", WORKER_SOURCE, 1 if IS_CONTROL else 2, check=True)
-    assert_true(capture_refusal(checkpoint.commit), "the checkpoint has committed without its second worker")
+    refusal = capture_refusal(checkpoint.commit)
+    assert_true(refusal, "the checkpoint has committed without its second worker")
+    assert_true("only 2 writers" in str(refusal), f"unexpected refusal: {refusal}")
     return "the commit is refused"
 
 

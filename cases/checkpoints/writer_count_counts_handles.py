@@ -7,13 +7,14 @@ Promise: CK9 (known bug K5). Kind: one worker that does not start. The control s
 import multiprocessing
 import pickle
 
-from support import IS_CONTROL, CaseFailure, assert_equal, capture_refusal, run_case
+from support import IS_CONTROL, CaseFailure, assert_equal, assert_true, capture_refusal, run_case
 
 
 def put_part(messages, key):
     for message in messages:
         for variable in pickle.loads(message):
             variable[key] = 1.0
+            variable.checkpoint.close()
 
 
 def check_behaviour(pool):
@@ -26,6 +27,7 @@ def check_behaviour(pool):
     worker.join()
     assert_equal(worker.exitcode, 0, "exit code of the first worker")
     if refusal := capture_refusal(checkpoint.commit):
+        assert_true("only 2 writers" in str(refusal), f"unexpected refusal: {refusal}")
         return f"refused: {refusal}"
     raise CaseFailure(f"writer_count=3 committed with two processes: {run.open_checkpoint()['u'].check_coverage()}")
 

@@ -213,7 +213,8 @@ async fn declarations_of_different_ranks_merge_at_the_commit() {
 
     let owner = run.begin_checkpoint(3, LATEST).await.unwrap();
     attach_rank(&pool, &owner).set_attributes(&build_units("K")).await.unwrap();
-    assert!(matches!(owner.commit().await, Err(Error::ConditionFailed(_))), "an unflushed attribute was dropped");
+    let error = owner.commit().await.expect_err("an unflushed attribute was dropped");
+    assert!(matches!(&error, Error::ConditionFailed(text) if text.contains("not flushed")), "{error}");
 }
 
 /// The runtime has one thread, so nothing is sent during the puts.

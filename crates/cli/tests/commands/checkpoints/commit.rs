@@ -12,7 +12,7 @@ async fn attempt_with_a_lost_rank_is_incomplete_and_a_restart_fences_the_old_job
 
     let checkpoint = old_job.begin_checkpoint(2, Latest).await.unwrap();
     put_element(&define_row(&attach_rank(&cluster, &checkpoint).await, "row", false).await, 1, 2).await.unwrap();
-    assert!(matches!(checkpoint.commit().await, Err(Error::ConditionFailed(_))));
+    assert!(matches!(checkpoint.commit().await, Err(Error::ConditionFailed(text)) if text.contains("not flushed")));
     assert_eq!(old_job.open_checkpoint(Latest).await.unwrap().get_step(), 1);
 
     let stale = old_job.begin_checkpoint(3, Latest).await.unwrap();
