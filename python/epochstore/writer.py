@@ -331,9 +331,12 @@ class CheckpointWriter(Handle[_LocalWriter]):
 
     def flush(self) -> None:
         """Return when every earlier put through this handle is durable, or raise the first failure."""
-        native = self._get_native().native
-        with _guard_zero_copy_buffers(native):
-            native.flush()
+        local = self._get_native()
+        with _guard_zero_copy_buffers(local.native):
+            if local.is_synchronous:
+                local.native.close_as(None)
+            else:
+                local.native.flush()
 
     def close(self) -> None:
         """Flush, and record that this process has finished its part, as the exit of a worker's `with` block does.

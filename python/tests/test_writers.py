@@ -131,6 +131,24 @@ def test_put_or_flush_does_not_count_a_worker(run: epochstore.Run) -> None:
         checkpoint.commit()
 
 
+@pytest.mark.parametrize("writer_count", [None, 1])
+def test_flush_outside_a_block_needs_no_close(run: epochstore.Run, writer_count: int | None) -> None:
+    class FailingValue:
+        def __array__(self) -> None:
+            raise ArithmeticError
+
+    def flush_after_failed_conversion(variable: epochstore.VariableWriter) -> None:
+        variable[:] = 1
+        with pytest.raises(ArithmeticError):
+            variable[0] = FailingValue()  # type: ignore[assignment]
+        variable.checkpoint.flush()
+
+    with run.begin_checkpoint(1, writer_count=writer_count) as checkpoint:
+        run_worker(checkpoint.flush)
+        run_worker(flush_after_failed_conversion, checkpoint.define("v", 2, "i8"))
+    assert run.open_checkpoint()["v"][:].tolist() == [1, 1]
+
+
 @pytest.mark.parametrize("is_forked", [False, True])
 def test_unstarted_worker_does_not_replace_a_complete_checkpoint(run: epochstore.Run, is_forked: bool) -> None:
     run.set_retention(1)

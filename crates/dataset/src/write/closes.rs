@@ -20,10 +20,12 @@ pub(super) struct PendingClose {
     record: CloseRecord,
     last_stream: Option<Stream>,
     has_changed: bool,
+    has_flushed: bool,
 }
 
 impl PendingClose {
     pub(super) fn add_stream(&mut self, stream: &Stream) {
+        self.has_flushed = true;
         self.record.stream_count += 1;
         self.last_stream = Some(stream.clone());
         self.has_changed = true;
@@ -34,6 +36,11 @@ impl PendingClose {
         self.has_changed |= self.record.writer_id.is_none() || self.record.is_permanent != is_permanent;
         self.record.writer_id.get_or_insert(writer_id);
         self.record.is_permanent = is_permanent;
+    }
+
+    /// Returns whether the handle has neither flushed a stream nor closed as a writer.
+    pub(super) fn is_handle_unused(&self) -> bool {
+        !self.has_flushed && self.record.writer_id.is_none()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -119,7 +126,8 @@ impl CloseSet {
         } else if closed_writer_count < writer_count as usize {
             Some(format!(
                 "writer_count={writer_count}, but only {closed_writer_count} writers have closed; a Python process \
-                 counts once, when it leaves a `with` block or calls close()"
+                 counts once, when it leaves a `with` block or calls close(), and not after a put or flush; if no \
+                 process has died, call close() in each, or omit writer_count and write every element"
             ))
         } else {
             self.may_lack_writes(writer_count).then(|| {

@@ -134,7 +134,13 @@ impl Output {
 
     /// Waits until every earlier call is durable. The work continues if this future is dropped.
     pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
-        self.run_flush(self.stream.clone().lock_owned().await, false).await
+        let mut slot = self.stream.clone().lock_owned().await;
+        // The commit waits only for the close of a stream, so a counted rank without puts flushes an empty one.
+        if self.has_writer_count && slot.is_none() && self.pending_close.lock().is_handle_unused() {
+            self.queue.check_failure()?;
+            self.queue.create_guard().record_result(Box::pin(self.replace_stream(&mut slot)).await)?;
+        }
+        self.run_flush(slot, false).await
     }
 
     /// Flushes, and records that this attached handle has finished. Inside a block, the record is left to a later call.

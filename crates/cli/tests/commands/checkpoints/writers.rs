@@ -173,3 +173,17 @@ async fn checkpoint_lacks_the_attempt_that_begins_during_its_commit() {
     let object = open_attempt_object(&run, run.list_checkpoints().await.unwrap()[1].id);
     assert!(object.list_dkeys(&Default::default(), &position).await.unwrap().keys.is_empty());
 }
+
+#[tokio::test]
+async fn commit_waits_for_the_close_of_a_flushed_rank_without_puts() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let checkpoint = begin_with_writers(&run, 1, 2).await;
+    let rank = attach_rank(&cluster, &checkpoint).await;
+    rank.flush().await.unwrap();
+    checkpoint.start_commit().await.unwrap();
+    // This returns after the commit has raised the fence.
+    run.begin_checkpoint(2, Latest).await.unwrap();
+    rank.close().await.unwrap();
+    checkpoint.commit().await.unwrap();
+}
