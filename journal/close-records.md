@@ -15,10 +15,16 @@ count must write everything. A Python put outside a block closes without an id, 
 | Failing an unclosed rank at once | A flush, a barrier and then the close is a natural order, and would race with the commit. So a close passes the fence for 5 s. |
 | Waiting for closes before the fence | It adds a read of every group to every commit. |
 | Counting Python copies | A process pool makes one per task, which hides a missing process. |
-| Accepting an unreached count if every element is written | It loses overwrites although the program has stated its writers. |
+| Accepting an unreached count if every element is written | It loses overwrites although the program has stated its writers. Restricting it to Python processes that have put outside a block would keep such programs of 0.5.0 working, but a worker that is killed before its overwrite sends the same calls: 0.5.0 committed `[0, 0]` for `[0, 5]`. |
 
 **Limit.** Without an exact count, a worker that would only have overwritten elements sends the same calls as an idle one
-(`uncounted_worker_dies_before_overwrite`). The same holds for a process that has closed once and dies before it writes again.
+(`uncounted_worker_dies_before_overwrite`). The same holds for a process that has closed once and dies before it writes again
+(`worker_dies_after_its_block`): 5 of 133 attempts committed that way, when workers with several blocks were killed at random times.
+Extent lookups return no epochs, so the commit cannot tell a rewritten incremental variable from its base (`uncounted_rewrite_is_refused`).
+
+**Corrections.** A counted rank without puts stored nothing at its flush, so its close after a barrier raced with the commit. It now
+flushes an empty stream. Full coverage also hid the faults of older cases: three passed on a build that ignored open, failed and
+unclosed writers. A case that expects another refusal must set a writer count or check the message.
 
 **Cost.** A close adds one value to the batch of its rank's last flush record, and no request. The commit reads it with the flush records.
 Without a count, fingerprints prove an exact tiling at no cost. Only overlapping puts need their union.

@@ -18,9 +18,15 @@ NAMES = [f"field-{index}" for index in range(VARIABLE_COUNT)]
 RANK_SOURCE = f"""
 import pickle, sys
 for handle in sys.argv[1:]:
-    with pickle.loads(bytes.fromhex(handle)) as rank:
-        for index in range({VARIABLE_COUNT}):
-            rank[f"field-{{index}}"][0] = 1
+    rank = pickle.loads(bytes.fromhex(handle))
+    for index in range({VARIABLE_COUNT}):
+        rank[f"field-{{index}}"][0] = 1
+"""
+# The only counted rank closes after the restart, so neither the restart nor the writer count fails the commit.
+COUNTED_RANK_SOURCE = """
+import pickle, sys
+for handle in sys.argv[1:]:
+    pickle.loads(bytes.fromhex(handle)).close()
 """
 
 
@@ -40,7 +46,7 @@ def check_behaviour(pool):
         with run.begin_checkpoint(0) as attempt:
             for name in NAMES:
                 attempt.define(name, (2, 4), "u8", fill_value=0, incremental=is_incremental)[:] = 9
-        attempts.append(run.begin_checkpoint(1, writer_count=1))
+        attempts.append(run.begin_checkpoint(1, writer_count=2))
         for name in NAMES:
             attempts[-1].define(name, (2, 4), "u8", fill_value=0, incremental=is_incremental)
         handles.append(pickle.dumps(attempts[-1]).hex())
@@ -59,6 +65,7 @@ def check_behaviour(pool):
     if not IS_CONTROL:
         pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss")
     pool.run_command("wait", "--timeout", 8, check=False)
+    run_python("-c", COUNTED_RANK_SOURCE, *handles, check=IS_CONTROL)
     outcomes = Counter()
     for index, attempt in enumerate(attempts):
         try:
