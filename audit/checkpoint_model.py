@@ -121,13 +121,11 @@ class CheckpointModel:
         return is_deleted or self.may_be_rolled_back(self.begins[attempt_id].start_time, call.end_time)
 
     def may_have_unknown_base(self, attempt_id: int) -> bool:
-        """Return whether the attempt names no base, and starts again or may skip a newer checkpoint."""
+        """Return whether the attempt names no base, and starts again after a checkpoint or may skip a newer one."""
         begin = self.begins[attempt_id]
-        if begin.arguments["is_explicit"]:
-            return False
-        return not begin.arguments["base_id"] or any(
+        return not begin.arguments["is_explicit"] and any(
             key > begin.arguments["base_id"]
-            and self.get_step(key) < begin.arguments["step"]
+            and (not begin.arguments["base_id"] or self.get_step(key) < begin.arguments["step"])
             and self.may_be_complete(key, begin.end_time)
             for key in self.commits
         )

@@ -29,3 +29,6 @@ A commit that omits no variable no longer writes a history record. Nothing here 
 
 `seeded_sequences_match_the_model` compares the state machine with a model that replays the job's calls, over 500 seeds with
 overlapping and background commits and unknown outcomes. `test_incremental_sequences.py` checks values and refusals on a pool.
+
+A second model, written from the manual alone, predicted 2,752 of 2,761 commits on a pool. The other 9 were refusals after an aborted
+`no_base`, or after a first attempt with an unknown base. The manual now states both.

@@ -157,10 +157,11 @@ def test_new_variable_needs_a_known_base_after_the_deletion_of_an_opened_ancesto
     run.open_checkpoint(1).close()
     run.delete_checkpoint(1)
     run.begin_checkpoint(3).commit()
-    with pytest.raises(epochstore.ConditionFailedError, match="had an unknown base"):
+    with pytest.raises(epochstore.ConditionFailedError, match=r"had an unknown base.*repeat step 3 with a named base"):
         write_element(run, 4, base_step=3)
     run.begin_checkpoint(3, base_step=2).commit()
     write_element(run, 4, base_step=3)
+    assert run.open_checkpoint(4)["total"][:].tolist() == [0, 0, 0, 0, 4, 0]
 
 
 def test_repeated_attempt_is_refused_after_the_deletion_of_its_base(run: epochstore.Run) -> None:

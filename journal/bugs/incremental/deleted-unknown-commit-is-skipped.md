@@ -7,4 +7,4 @@ step 3 committed `[1, 0, 3]` instead of being refused.
 
 **Fix.** Such a commit becomes the [job's position](../../job-position.md). If its checkpoint does not exist, the next base is unknown.
 
-**Test.** `seeded_sequences_match_the_model`, without I/O. On a pool, the reproduction must pause all servers between the promotion's log write and its reply.
+**Test.** `unknown_commit_outcome_moves_position` on a pool, and `seeded_sequences_match_the_model` without I/O.

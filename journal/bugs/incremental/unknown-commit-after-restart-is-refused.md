@@ -8,4 +8,4 @@ With a retention of 1, `committed` is still the deleted step 1, so `is_current_d
 
 **Fix.** Such a commit becomes the [job's position](../../job-position.md).
 
-**Test.** `seeded_sequences_match_the_model`, without I/O. On a pool, the reproduction must pause all servers between the promotion's log write and its reply.
+**Test.** `unknown_commit_outcome_moves_position` on a pool, and `seeded_sequences_match_the_model` without I/O.

@@ -11,4 +11,4 @@ Step 3 could not define its incremental variable.
 
 **Cost.** None.
 
-**Test.** `seeded_sequences_match_the_model`, since the [job's position](../../job-position.md) replaced this fix. The tester's script depends on timing, so it is not a case.
+**Test.** `unknown_commit_outcome_moves_position` on a pool, and `seeded_sequences_match_the_model` without I/O.

@@ -25,8 +25,6 @@ const LEGACY_OMITTED_AKEY: &[u8] = b"omitted_incremental";
 /// Of the omitted variables that were not incremental, this many of the latest stay in the history. It bounds the work of
 /// a run that uses new names in every checkpoint.
 const OMITTED_COUNT_MAX: usize = 16_384;
-const BASE_REMEDY: &str =
-    "begin the step with its base (base_step or base_id) or with none (no_base), or write every element";
 
 /// Attempts that begin before their predecessor has ended share its history, and so learn of its commit.
 pub(crate) type SharedHistory = Arc<parking_lot::Mutex<VariableHistory>>;
@@ -129,10 +127,14 @@ impl VariableHistory {
                 );
             }
             return self.unknown_step.map(|step| match self.unknown_base {
-                Some(cause) => format!("its base is unknown, because {cause}; {BASE_REMEDY}"),
+                Some(cause) => format!(
+                    "its base is unknown, because {cause}; begin the step with its base (base_step or base_id), reset \
+                     all incremental variables (no_base), or write every element"
+                ),
+                // Naming the base of this attempt would not help, and `no_base` would reset the other variables.
                 None => format!(
                     "step {step}, from which it may continue, had an unknown base, was unreadable or overlapped a \
-                     deleted checkpoint; {BASE_REMEDY}"
+                     deleted checkpoint; write every element, or repeat step {step} with a named base"
                 ),
             });
         };

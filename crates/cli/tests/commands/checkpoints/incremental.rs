@@ -91,8 +91,8 @@ async fn restarted_job_does_not_inherit_from_an_abandoned_later_step() {
     }
     let run = start_job(&cluster).await;
     run.open_checkpoint(Step(10)).await.unwrap();
-    for step in [25, 26] {
-        assert_error(commit_first_element(&run, step, Latest).await, "begin the step with its base");
+    for (step, remedy) in [(25, "begin the step with its base"), (26, "repeat step 25 with a named base")] {
+        assert_error(commit_first_element(&run, step, Latest).await, remedy);
         commit_without_variables(&run, step).await;
     }
     assert_error(commit_first_element(&run, 20, Latest).await, "does not follow the job's position, step 26");
