@@ -3,6 +3,7 @@
 Kind: plain use, with pool files as release 0.4.0 wrote them.
 """
 
+import re
 from pathlib import Path
 
 from support import LocalPool, assert_equal, assert_true, describe_process, run_case
@@ -19,6 +20,11 @@ def check_behaviour(pool: LocalPool) -> str:
     team_path.chmod(0o640)
     for path in (team_path, administrator_path, key_path):
         remove_public_key(path)
+    # Only the administrator's file names the servers.
+    key_path.write_text(re.sub(r"servers = \[[^]]*]", "servers = []", key_path.read_text()))
+    arguments = ("credential", "create", "--container", "run", "--output", administrator_path, "--pool", key_path)
+    result = pool.run_command(*arguments, check=False)
+    assert_true("which would be lost" in result.stderr, describe_process(result))
     for path, registrar_path in ((administrator_path, key_path), (team_path, administrator_path)):
         result = pool.run_command("snapshot", "list", "run", "--pool", path, check=False)
         assert_true(result.returncode != 0 and "credential register" in result.stderr, describe_process(result))

@@ -33,9 +33,7 @@ impl Context {
         let mut pool_file = self.load_pool_file()?;
         let sibling_path = self.get_pool_path()?.with_file_name(POOL_FILE_NAME);
         for path in std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from).into_iter().chain([sibling_path]) {
-            if let Ok(other) = PoolFile::load(&path)
-                && other.credential.claims.pool == pool_file.credential.claims.pool
-            {
+            if let Ok(other) = PoolFile::load_with_public_key(&path, &pool_file.credential) {
                 pool_file.add_servers(other.servers);
             }
         }

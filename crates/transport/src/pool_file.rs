@@ -78,7 +78,13 @@ impl PoolFile {
         Ok(pool_file)
     }
 
-    fn read_file(path: &Path, trusted: Option<&Credential>) -> Result<Self> {
+    /// Returns whether `path` holds a server or administrator key, even if it has no `public_key`.
+    pub fn has_administrator_rights(path: &Path) -> bool {
+        let document = Self::read_text(path).ok().and_then(|text| toml::from_str::<Document>(&text).ok());
+        document.is_some_and(|document| matches!(document.credential.role, RoleName::Server | RoleName::Administrator))
+    }
+
+    fn read_text(path: &Path) -> Result<String> {
         let mut text = String::new();
         File::open(path)
             .and_then(|file| DecodeReaderBytes::new(file).take(POOL_FILE_BYTES_MAX + 1).read_to_string(&mut text))
@@ -86,7 +92,11 @@ impl PoolFile {
                 io::ErrorKind::NotFound => Error::NotFound(format!("pool file {}", path.display())),
                 _ => describe_io_error("read pool file", path, error),
             })?;
-        Self::parse_text(&text, trusted)
+        Ok(text)
+    }
+
+    fn read_file(path: &Path, trusted: Option<&Credential>) -> Result<Self> {
+        Self::parse_text(&Self::read_text(path)?, trusted)
             .map_err(|reason| Error::InvalidArgument(format!("pool file {}: {reason}", path.display())))
     }
 

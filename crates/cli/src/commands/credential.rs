@@ -76,13 +76,11 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
 }
 
 async fn create_credential(context: &Context, arguments: CreateArguments) -> Result<()> {
-    if let Ok(existing) = PoolFile::load(&arguments.output) {
-        ensure!(
-            !matches!(existing.credential.claims.role, Role::Server | Role::Administrator),
-            "--output {} holds a server or administrator key, which would be lost; choose another file",
-            arguments.output.display()
-        );
-    }
+    ensure!(
+        !PoolFile::has_administrator_rights(&arguments.output),
+        "--output {} holds a server or administrator key, which would be lost; choose another file",
+        arguments.output.display()
+    );
     let issuer_file = if arguments.administrator { context.load_key_file()? } else { context.load_pool_file()? };
     let servers = issuer_file.servers.clone();
     let pool = Pool::connect_with(issuer_file, SessionOptions::default()).await?;
