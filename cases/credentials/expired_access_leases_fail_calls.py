@@ -1,6 +1,6 @@
 """Calls that meet expired access leases are retried, and `status` works meanwhile.
 
-Kind: three voters are paused for longer than a lease, so the leases of all servers expire. The control pauses one.
+Kind: three voters, which are half of the servers, are paused until all leases have expired. The control pauses one.
 """
 
 import signal
@@ -40,4 +40,4 @@ def check_behaviour(pool: LocalPool) -> str:
 
 
 if __name__ == "__main__":
-    run_case(check_behaviour, server_count=7)
+    run_case(check_behaviour, server_count=6)

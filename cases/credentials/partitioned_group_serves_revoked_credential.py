@@ -1,10 +1,12 @@
 """After `credential revoke` has returned, servers that are cut off together serve no read to that credential (SE5).
 
-A client with an open checkpoint reaches only the servers that are no voters. They are the majority, and reach each other.
+A client with an open checkpoint reaches only the servers that are no voters. They are half of the pool, and reach each other.
 Kind: one network partition. In the control they stay connected to the voters.
 """
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import epochstore
 from access_support import create_team, open_team_container
@@ -24,13 +26,15 @@ from support import (
     make_values,
     retry_call,
     run_case,
+    verify_checkpoint,
     write_checkpoint,
 )
 
 BYTE_COUNT, READ_COUNT = 32 * MIB, 32
 
 
-def check_behaviour(pool: LocalPool) -> str:
+def partition_pool(pool: LocalPool) -> tuple[Path, Callable[[], int]]:
+    """Cut off the servers that are no voters. Return a credential, and a function that counts its reads from them."""
     servers = NetworkServers(pool).adopt_cluster()
     credential_path = create_team(pool, "run")
     write_checkpoint(pool.open_run(), 1, BYTE_COUNT)
@@ -60,14 +64,19 @@ def check_behaviour(pool: LocalPool) -> str:
     client_rule = f"meta skgid < {CLIENT_GROUP_ID} th dport {{ {voter_ports} }} drop"
     set_packet_rules(client_rule, *([] if IS_CONTROL else server_rules))
     assert_true(count_readable_elements() > 0, "the servers that are cut off serve no read before the revocation")
+    return credential_path, count_readable_elements
+
+
+def check_behaviour(pool: LocalPool) -> str:
+    credential_path, count_readable_elements = partition_pool(pool)
     pool.run_command("credential", "revoke", credential_path, group=CLIENT_GROUP_ID)
     assert_equal(count_readable_elements(), 0, "successful reads with the revoked credential")
 
     set_packet_rules()
-    assert_true((pool.open_run().open_checkpoint()["field"][:] == values).all(), "wrong values after the partition")
-    return f"{len(sides[1])} servers that are cut off together refuse the revoked credential"
+    verify_checkpoint(pool.open_run(), 1)
+    return "servers that are cut off together refuse the revoked credential"
 
 
 if __name__ == "__main__":
     enter_network_namespace()
-    run_case(check_behaviour, server_count=11, cluster_arguments=("--groups", 1))
+    run_case(check_behaviour, server_count=12, cluster_arguments=("--groups", 1))

@@ -8,10 +8,12 @@ use epochstore_placement::{Placement, choose_group_count};
 use epochstore_protocol::timeouts::REVOCATION_TIMEOUT;
 use epochstore_protocol::{
     ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role, SERVER_COUNT_MAX,
-    SERVER_COUNT_MIN, ServerId,
+    SERVER_COUNT_MIN, ServerId, ServerState,
 };
 use epochstore_transport::{Connector, Credential, Payload, PoolFile, ReplyFuture};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 
 use crate::support::{RetryTimer, add_context, reject_reply, run_requests};
 use crate::{Error, Pool, Result};
@@ -142,26 +144,46 @@ impl Pool {
         }
     }
 
-    /// Returns once no server serves a credential. That takes 21 s if any server of the pool does not answer.
+    /// Returns once no server serves a credential. That takes 21 s if any server of the pool does not answer, and fails
+    /// with `OutcomeUnknown` if most do not.
     pub async fn revoke_credential(&self, credential: CredentialId) -> Result<()> {
         self.update_service(PoolRequest::RevokeCredential(credential)).await?;
-        // By then, a server without the revocation has no access lease.
-        let deadline = tokio::time::Instant::now() + REVOCATION_TIMEOUT;
-        let connector = Connector::new(self.get_session().get_credential().clone());
-        let confirm_server = |address: String| {
-            let connector = &connector;
-            async move {
-                while store_catalog(connector, &address).await.is_err() {
-                    tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
-                }
+        let make_error = |cause: String| {
+            Error::OutcomeUnknown(format!(
+                "the revocation is recorded, but servers that are cut off may still accept credential {credential}: \
+                 {cause}; repeat the revocation once they answer"
+            ))
+        };
+        let is_own_credential = credential == self.get_session().get_credential().claims.id;
+        let proves_revocation = |error: &Error| is_own_credential && matches!(error, Error::PermissionDenied(_));
+        let placement = match self.fetch_current_placement().await {
+            Err(error) if proves_revocation(&error) => self.get_session().get_placement(),
+            result => result.map_err(|error| make_error(error.to_string()))?,
+        };
+        let connector = &Connector::new(self.get_session().get_credential().clone());
+        let servers = &placement.get_map().servers;
+        let is_counted = |index: usize| servers[index].state != ServerState::Excluded;
+        // A server that is down or excluded can still run and hold data.
+        let mut confirmations = FuturesUnordered::from_iter((0..servers.len()).map(|index| async move {
+            while store_catalog(connector, &servers[index].address)
+                .await
+                .is_err_and(|error| !proves_revocation(&error.into()))
+            {
+                tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
             }
-        };
-        let confirm_all_servers = async {
-            let Ok(placement) = self.fetch_current_placement().await else { return std::future::pending().await };
-            // A server that is down or excluded can still run and hold data.
-            join_all(placement.get_map().servers.iter().map(|entry| confirm_server(entry.address.clone()))).await;
-        };
-        let _ = tokio::time::timeout_at(deadline, confirm_all_servers).await;
+            index
+        }));
+        // A majority without the revocation would renew its own access leases.
+        let server_count = (0..servers.len()).filter(|&index| is_counted(index)).count();
+        let mut pending_count = server_count;
+        while 2 * pending_count > server_count {
+            let Ok(Some(index)) = tokio::time::timeout(REVOCATION_TIMEOUT, confirmations.next()).await else {
+                return Err(make_error(format!("{pending_count} of {server_count} servers have not confirmed it")));
+            };
+            pending_count -= usize::from(is_counted(index));
+        }
+        // After this timeout, a server without the revocation has no access lease.
+        let _ = tokio::time::timeout(REVOCATION_TIMEOUT, confirmations.count()).await;
         Ok(())
     }
 

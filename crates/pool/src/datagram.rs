@@ -3,7 +3,7 @@
 //! Every datagram carries its sender's versions, leader hint, time floor and delay samples, so the probes repair
 //! whatever the announcements miss.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,8 +71,15 @@ pub(crate) enum Body {
 
 pub(crate) struct DatagramSocket {
     socket: UdpSocket,
-    /// The creation time and the count of acknowledgments, by the nonce of each live `Probe`.
-    probes: Mutex<HashMap<u64, (Duration, watch::Sender<u32>)>>,
+    /// By the nonce of each live `Probe`.
+    probes: Mutex<HashMap<u64, ProbeState>>,
+}
+
+struct ProbeState {
+    creation_time: Duration,
+    acknowledgment_count: watch::Sender<u32>,
+    /// The senders of acknowledgments that had the same revocations as this server.
+    matching_senders: HashSet<String>,
 }
 
 impl DatagramSocket {
@@ -99,7 +106,12 @@ impl<'a> Probe<'a> {
     pub fn new(node: &'a Arc<Node>) -> Self {
         let (sender, acknowledgment_count) = watch::channel(0);
         let nonce = rand::random();
-        node.socket.probes.lock().insert(nonce, (get_monotonic_time(), sender));
+        let state = ProbeState {
+            creation_time: get_monotonic_time(),
+            acknowledgment_count: sender,
+            matching_senders: HashSet::new(),
+        };
+        node.socket.probes.lock().insert(nonce, state);
         Self { node, nonce, acknowledgment_count }
     }
 
@@ -113,6 +125,10 @@ impl<'a> Probe<'a> {
 
     pub fn get_acknowledgment_count(&self) -> u32 {
         *self.acknowledgment_count.borrow()
+    }
+
+    pub fn has_same_revocations(&self, address: &str) -> bool {
+        self.node.socket.probes.lock().get(&self.nonce).is_some_and(|state| state.matching_senders.contains(address))
     }
 
     pub async fn wait_for_acknowledgment(&self) {
@@ -223,9 +239,11 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::LeaderQuery => send_acknowledgment(source, 0, None),
         Body::Acknowledgment { nonce, origin: Some(origin), .. } => send_acknowledgment(origin, nonce, None),
         Body::Acknowledgment { nonce, origin: None, grant } => {
-            if let Some((request_time, count)) = node.socket.probes.lock().get(&nonce) {
-                grant.into_iter().for_each(|grant| access_lease::handle_grant(node, *request_time, grant));
-                count.send_modify(|count| *count = count.saturating_add(1));
+            if let Some(probe) = node.socket.probes.lock().get_mut(&nonce) {
+                if grant.is_some_and(|grant| access_lease::handle_grant(node, probe.creation_time, grant)) {
+                    probe.matching_senders.insert(sender.clone());
+                }
+                probe.acknowledgment_count.send_modify(|count| *count = count.saturating_add(1));
             }
             detector::check_incarnation(node, &sender, incarnation);
         }

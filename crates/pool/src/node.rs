@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
-use crate::access_lease::{AccessLease, maintain_lease};
+use crate::access_lease::{AccessLease, maintain_lease, run_polls};
 use crate::coalescer::Coalescer;
 use crate::datagram::{self, DatagramSocket};
 use crate::detector::{self, Detector};
@@ -90,6 +90,7 @@ impl Node {
 
     pub fn spawn_tasks(self: &Arc<Self>, receiver: tokio::net::UdpSocket) {
         self.spawn_critical_task(maintain_lease(self.clone(), get_monotonic_time()));
+        self.spawn_critical_task(run_polls(self.clone()));
         self.spawn_critical_task(datagram::receive_datagrams(self.clone(), receiver));
         self.spawn_critical_task(dissemination::announce_changes(self.clone()));
         self.spawn_critical_task(dissemination::fetch_updates(self.clone()));

@@ -1,7 +1,8 @@
 //! The lease without which a server serves no client, so that a revocation also holds on a server that is cut off.
 //!
-//! Only a linearizable read of the catalog starts a lease. The pool service's leader makes one every second, and the
-//! acknowledgments of the failure detector's probes pass the lease on. See `journal/access-lease.md`.
+//! A linearizable read of the catalog starts a lease. The pool service's leader makes one every second, and the
+//! acknowledgments of the failure detector's probes pass the lease on. Without the pool service, a poll starts one if most
+//! servers have the same revocations, because a revocation waits for half of them. See `journal/access-lease.md`.
 
 #[cfg(test)]
 mod simulation;
@@ -11,16 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::ACCESS_LEASE_DURATION;
-use epochstore_protocol::{CatalogVersion, Error, Result, get_monotonic_time};
+use epochstore_protocol::{CatalogVersion, Error, Result, ServerState, get_monotonic_time};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::state::{AccessLease, LeaseGrant};
+use crate::datagram::Probe;
 use crate::forwarding::synchronize_catalog;
 use crate::node::Node;
 use crate::view::ViewState;
 
 /// The delay after a renewal, which bounds the rate of failed ones.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A poll repeats its unanswered pings after this long.
+const POLL_ROUND_DURATION: Duration = Duration::from_secs(1);
+const POLL_ROUND_COUNT_MAX: usize = 4;
 
 pub(crate) fn check_lease(node: &Node) -> Result<()> {
     if node.access_lease.read().is_valid(get_monotonic_time()) {
@@ -38,9 +43,11 @@ pub(crate) fn create_grant(node: &Node) -> Option<LeaseGrant> {
     node.view.get_instance().map(|_| lease.create_grant(get_monotonic_time(), get_revocation_version(node)))
 }
 
-pub(crate) fn handle_grant(node: &Node, request_time: Duration, grant: LeaseGrant) {
+/// Returns whether the sender has the same revocations as this server.
+pub(crate) fn handle_grant(node: &Node, request_time: Duration, grant: LeaseGrant) -> bool {
     let revocation_version = get_revocation_version(node);
     node.access_lease.write().handle_grant(get_monotonic_time(), request_time, grant, revocation_version);
+    grant.revocation_version == revocation_version
 }
 
 /// Renews the lease if `request` succeeds, which must bring all changes of the catalog from before its start.
@@ -72,6 +79,37 @@ pub(crate) async fn maintain_lease(node: Arc<Node>, start_time: Duration) -> Res
         }
         sleep(RETRY_DELAY).await;
     }
+}
+
+/// Renews the lease while the pool service does not.
+pub(crate) async fn run_polls(node: Arc<Node>) -> Result<()> {
+    node.view.wait_for_state(|state| state.instance).await;
+    loop {
+        sleep(POLL_ROUND_DURATION).await;
+        let is_voter = node.voter.get_voter().is_some();
+        let delay = node.access_lease.read().get_poll_delay(get_monotonic_time(), is_voter);
+        if delay.is_zero() {
+            let _ = renew_with_request(&node, poll_servers(&node)).await;
+        }
+    }
+}
+
+/// Succeeds if over half of the servers that are not excluded answer with this server's revocations.
+async fn poll_servers(node: &Arc<Node>) -> Result<()> {
+    let (map, probe) = (node.view.get_map(), Probe::new(node));
+    let entries = map.iter().flat_map(|map| &map.servers).filter(|entry| entry.state != ServerState::Excluded);
+    let mut pending_addresses = Vec::from_iter(entries.map(|entry| entry.address.clone()));
+    let server_count = pending_addresses.len();
+    pending_addresses.retain(|address| address != node.get_address());
+    for _ in 0..POLL_ROUND_COUNT_MAX {
+        pending_addresses.iter().for_each(|address| probe.send_ping(address));
+        sleep(POLL_ROUND_DURATION).await;
+        pending_addresses.retain(|address| !probe.has_same_revocations(address));
+        if 2 * pending_addresses.len() < server_count {
+            return Ok(());
+        }
+    }
+    Err(Error::Unavailable("half of the servers have not confirmed the revocations".into()))
 }
 
 fn get_revocation_version(node: &Node) -> CatalogVersion {

@@ -27,6 +27,8 @@ struct Scenario {
     loss_probability: f64,
     delay_max: Duration,
     revocation_time: Option<Duration>,
+    /// Whether servers poll, and those that are not isolated store a revocation at once.
+    has_polls: bool,
 }
 
 #[derive(Default)]
@@ -120,6 +122,9 @@ impl Simulation {
         for target in random_target.into_iter().chain([(index + 1) % server_count]) {
             self.send_datagram(index, target, Event::Ping { sender: index, request_time });
         }
+        if self.scenario.has_polls {
+            self.poll_servers(index, request_time);
+        }
         let (Server { lease, request_deadline, .. }, leader) = (&self.servers[index], self.find_leader());
         self.lapse_count +=
             usize::from(!lease.is_valid(request_time) && !self.scenario.isolated_servers.contains(&index));
@@ -134,6 +139,20 @@ impl Simulation {
                 let version = CatalogVersion(is_revoked.into());
                 self.schedule_event(delay, index, Event::Confirmation { version, request_time });
             }
+        }
+    }
+
+    fn poll_servers(&mut self, index: usize, request_time: Duration) {
+        if !self.is_isolated(index) && self.scenario.revocation_time.is_some_and(|time| time <= self.time) {
+            self.servers[index].version = CatalogVersion(1);
+        }
+        let Server { lease, version, .. } = self.servers[index];
+        let is_matching =
+            |&peer: &usize| self.is_isolated(peer) == self.is_isolated(index) && self.servers[peer].version == version;
+        if lease.get_poll_delay(request_time, index < 5).is_zero()
+            && 2 * (0..self.servers.len()).filter(is_matching).count() > self.servers.len()
+        {
+            self.schedule_event(2 * super::POLL_ROUND_DURATION, index, Event::Confirmation { version, request_time });
         }
     }
 
@@ -204,6 +223,23 @@ fn no_lease_lapses_if_the_leader_fails_with_its_rack_under_congestion() {
             });
             assert_eq!(simulation.lapse_count, 0, "{:?}", simulation.scenario);
         }
+    }
+}
+
+#[test]
+fn polls_renew_the_leases_of_only_a_majority_without_the_pool_service() {
+    for (server_count, isolated_count) in [(6, 3), (7, 3), (11, 5), (20, 10), (200, 3), (200, 99)] {
+        let simulation = Simulation::run_scenario(Scenario {
+            server_count,
+            isolated_servers: 0..isolated_count,
+            election_duration: FAULT_PERIOD.end - FAULT_PERIOD.start,
+            loss_probability: 0.1,
+            delay_max: Duration::from_millis(100),
+            revocation_time: Some(FAULT_PERIOD.start),
+            has_polls: true,
+            ..Scenario::default()
+        });
+        assert_eq!(simulation.lapse_count == 0, 2 * isolated_count < server_count, "{:?}", simulation.scenario);
     }
 }
 

@@ -10,13 +10,17 @@ use serde::{Deserialize, Serialize};
 const LEADER_RENEWAL_AGE: Duration = Duration::from_secs(1);
 /// At this age any server asks the pool service, because its probes have brought no newer lease.
 const RENEWAL_AGE: Duration = Duration::from_secs(10);
+/// At this age a voter polls all servers, because the pool service may have no quorum. Probes spread the result.
+const VOTER_POLL_AGE: Duration = Duration::from_secs(5);
+/// At this age any server polls, because no voter may be left.
+const POLL_AGE: Duration = Duration::from_secs(15);
 const _: () = assert!(2 * RENEWAL_AGE.as_secs() <= ACCESS_LEASE_DURATION.as_secs());
 
 /// States that no revocation after `revocation_version` counts as complete by timeout within `remaining_time`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaseGrant {
     remaining_time: Duration,
-    revocation_version: CatalogVersion,
+    pub revocation_version: CatalogVersion,
 }
 
 /// The default has expired.
@@ -36,7 +40,13 @@ impl AccessLease {
         renewal_age.saturating_sub(ACCESS_LEASE_DURATION - self.get_remaining_time(now))
     }
 
-    /// Records that the server's catalog has every change that was committed before `request_time`.
+    /// Returns the time until the server must poll the other servers.
+    pub fn get_poll_delay(&self, now: Duration, is_voter: bool) -> Duration {
+        let poll_age = if is_voter { VOTER_POLL_AGE } else { POLL_AGE };
+        poll_age.saturating_sub(ACCESS_LEASE_DURATION - self.get_remaining_time(now))
+    }
+
+    /// Records that the server's catalog has every revocation that half of the servers had before `request_time`.
     pub fn handle_confirmation(&mut self, now: Duration, request_time: Duration) {
         self.extend_expiry(now, request_time + ACCESS_LEASE_DURATION);
     }
