@@ -164,9 +164,10 @@ fn resolve_credential(context: &Context, text: &str) -> Result<CredentialId> {
     if let Some(id) = u64::from_str_radix(text, 16).ok().map(CredentialId).filter(|id| id.to_string() == text) {
         return Ok(id);
     }
-    let pool_file = PoolFile::load_with_public_key(Path::new(text), &context.load_pool_file()?.credential);
-    let claims =
-        pool_file.context("expected a credential id of 16 hexadecimal digits, or a pool file")?.credential.claims;
+    let (path, expectation) = (Path::new(text), "expected a credential id of 16 hexadecimal digits, or a pool file");
+    ensure!(path.exists(), "{expectation}, but {text} does not exist");
+    let pool_file = PoolFile::load_with_public_key(path, &context.load_pool_file()?.credential);
+    let claims = pool_file.context(expectation)?.credential.claims;
     ensure!(claims.role != Role::Server, "{text} holds the server key, which cannot be revoked");
     Ok(claims.id)
 }
