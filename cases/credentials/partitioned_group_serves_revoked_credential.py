@@ -79,4 +79,4 @@ def check_behaviour(pool: LocalPool) -> str:
 
 if __name__ == "__main__":
     enter_network_namespace()
-    run_case(check_behaviour, server_count=12, cluster_arguments=("--groups", 1))
+    run_case(check_behaviour, server_count=10, cluster_arguments=("--groups", 1))
