@@ -27,10 +27,20 @@ off together, and it adds no datagram. A server whose lease is 10 s old reads th
 
 A request costs one reading of the clock. A refusal is `Unavailable`, which clients retry.
 
+## Without the pool service
+
+The first design stopped the whole pool 20 s after three voters failed, although reads and writes had never needed them: on 20 servers, 0 of 64
+objects were usable (`pool_service_outage_stops_reads`). Now a voter whose lease is 5 s old, and any server at 15 s, pings all servers. If over half
+answer with its own version of the credentials, its lease starts at the first ping. A revocation waits until half of the servers have stored it, so
+every later poll meets one of them, and then for 21 s more. Both sides count the servers of their own map that are not excluded. The sets therefore
+need not intersect if an administrator adds or excludes servers while most are cut off and running.
+
+With 200 server processes on 3 cores, no lease expired after three and then all five voters were killed, and 61 and 59 of 64 objects took writes.
+Without the pool service no group can fail over.
+
 ## Cost
 
-Servers without the voters cannot tell an outage of the pool service from a partition, so all stop serving 20 s into one. That takes three
-failed voters, and opens, flushes and commits failed then already. A revocation takes 21 s while the map has a server that does not answer, a retired one included.
+Serving stops after 20 s without both the pool service and half of the servers. A revocation fails while most servers are silent. It takes 21 s while the map has a server that does not answer, a retired one included.
 A refused connection does not shorten that, because a firewall can send one.
 
 ## Results
