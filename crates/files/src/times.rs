@@ -170,6 +170,29 @@ mod tests {
         assert_eq!(find_modification_time(&[build_value(20, 40), build_value(10, 40)]), build_time(20));
     }
 
+    /// Returns a value whose put had the same pool time and wall time.
+    fn build_dated_value(put_seconds: u64, commit_seconds: u64) -> Option<Versioned<Bytes>> {
+        let [put_time, epoch] = [put_seconds, commit_seconds].map(Duration::from_secs).map(Epoch::from_unix_time);
+        let time = StoredTime::Dated { timestamp: Timestamp::from_epoch(put_time), explicit_time: None };
+        Some(Versioned { epoch, value: encode_value(&time).into() })
+    }
+
+    /// An expected failure: see docs/known-issues.md. The epochs move an hour ahead between a put and a rollback at 30 s.
+    #[test]
+    #[should_panic(expected = "ahead of the wall clocks")]
+    fn change_time_of_a_rollback_follows_the_wall_clocks() {
+        let time = find_change_time(None, &[build_dated_value(20, 3630)]).unwrap();
+        assert!(time <= UNIX_EPOCH + Duration::from_secs(30), "{time:?} is ahead of the wall clocks");
+    }
+
+    /// An expected failure: see docs/known-issues.md. The epochs move an hour ahead between a put and its commit at 30 s.
+    #[test]
+    #[should_panic(expected = "ahead of the wall clocks")]
+    fn time_of_an_overtaken_commit_follows_the_wall_clocks() {
+        let time = find_modification_time(&[build_dated_value(20, 21), build_dated_value(10, 3630)]).unwrap();
+        assert!(time <= UNIX_EPOCH + Duration::from_secs(30), "{time:?} is ahead of the wall clocks");
+    }
+
     #[test]
     fn format_4_values_keep_their_times() {
         let build_time = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
