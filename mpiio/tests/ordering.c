@@ -107,6 +107,8 @@ static void test_file_calls(MPI_File file) {
     wait_for_reader();
     CHECK_OK(MPI_File_sync(file));
     CHECK_EQUAL(read_value(file, 0), 1);
+    // The next test's nonblocking writes overlap these bytes, and rank 1 starts them without waiting for rank 0.
+    MPI_Barrier(MPI_COMM_WORLD);
 }
 
 // Rank 1 starts two writes before rank 0 starts any. They stay incomplete until then, and every wait call ends them.
