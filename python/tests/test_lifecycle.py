@@ -139,6 +139,10 @@ def test_beginning_counts_no_attempt_and_keeps_its_base(run: epochstore.Run) -> 
         write_checkpoint(run, 2)
     run.begin_checkpoint(3, base_step=1).abort()
     assert list_complete_steps(run) == [1, 2]
+    # The abort leaves the position at step 1, so this base is unknown, and the beginning keeps the position.
+    run.begin_checkpoint(3).abort()
+    run.open_checkpoint(2).close()
+    assert list_complete_steps(run) == [1, 2]
     for step in (3, 4):
         run.begin_checkpoint(step).abort()
         assert list_complete_steps(run) == [2]
