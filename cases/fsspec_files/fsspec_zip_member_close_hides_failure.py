@@ -5,13 +5,12 @@ Promise: FS1 (close makes writes durable, or reports the first failure). Kind: a
 
 import contextlib
 import os
+import zipfile
 
 import fsspec
 
 import epochstore.files
 from support import IS_CONTROL, MIB, assert_equal, capture_refusal, run_case
-
-EMPTY_ARCHIVE = b"PK\x05\x06" + bytes(18)
 
 
 def write_member(archive):
@@ -22,7 +21,8 @@ def write_member(archive):
 def check_behaviour(pool):
     for mode in "wa":
         pool.run_command("container", "create", mode, "--quota", "2MiB")
-        epochstore.files.FileSystem(mode).pipe_file("a.zip", EMPTY_ARCHIVE)
+        with epochstore.files.FileSystem(mode).open("a.zip", "wb") as file, zipfile.ZipFile(file, "w") as initial:
+            initial.writestr("first", b"")
         archive = fsspec.filesystem("zip", fo=f"epochstore://{mode}/a.zip", mode=mode)
         error = capture_refusal(lambda archive=archive: write_member(archive), epochstore.NoSpaceError)
         with contextlib.suppress(epochstore.NoSpaceError), archive.fo:
