@@ -15,7 +15,6 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from epochstore._zarr_calls import ABANDONED_DELETION_SECONDS, ARRAY_DOCUMENT_NAMES, build_legacy_deletion_error
-from epochstore._zarr_clean_flags import TOKEN_KEY
 from epochstore._zarr_transactions import (
     CommitSize,
     format_deletion_marker_key,
@@ -59,8 +58,7 @@ def build_deletion(store: ZarrStore, path: str) -> Updates:
     keys, marker_key = next(_iter_batches(store, path), []), format_deletion_marker_key(path)
     if not keys and not any(path in list_enclosing_paths(other) for other in _list_marked_paths(store)):
         return {}
-    removals = _build_removals(keys) | store._get_clean_flags().build_removals()
-    return removals | {marker_key: memoryview(int(time.time()).to_bytes(8))}
+    return _build_removals(keys) | {marker_key: memoryview(int(time.time()).to_bytes(8))}
 
 
 def delete_without_marker(store: ZarrStore, path: str) -> bool:
@@ -105,20 +103,15 @@ def finish_deletions(store: ZarrStore, path: str) -> None:
 
 def commit_outside_deletions(store: ZarrStore, key: str, value: memoryview, conditions: Conditions) -> None:
     """Set `key` if `conditions` hold, at an epoch at which it is below no marker."""
-    directory, flags, flag_key = key.rpartition("/")[0], store._get_clean_flags(), store._find_flag_key(key)
+    directory = key.rpartition("/")[0]
     while True:
-        flags.last_seen_epoch = epoch = flags.last_seen_epoch or store._read_epochs([flag_key])[0]
-        guards: Conditions = dict.fromkeys(list_marker_keys(directory)) if epoch is None else {flag_key: epoch}
         try:
-            store._commit_blobs(conditions | guards, {key: value})
-            break
+            store._commit_blobs(conditions | dict.fromkeys(list_marker_keys(directory)), {key: value})
+            return
         except ConditionFailedError:
-            flags.last_seen_epoch = None
             store._finish_deletions(directory)
             if conditions and [*store._read_epochs([*conditions])] != [*conditions.values()]:
                 raise
-    if epoch is None:
-        store._store_clean_flags()
 
 
 def _remove_garbage(store: ZarrStore, path: str) -> None:
@@ -135,7 +128,7 @@ def _remove_garbage(store: ZarrStore, path: str) -> None:
                     store._commit_blobs({marker_key: marker.epoch}, _build_removals(keys))
                     is_empty = False
             inner_markers = store._iter_stored_keys(format_deletion_marker_key(format_prefix(path)))
-            store._commit_blobs({marker_key: marker.epoch}, dict.fromkeys([marker_key, *inner_markers, TOKEN_KEY]))
+            store._commit_blobs({marker_key: marker.epoch}, dict.fromkeys([marker_key, *inner_markers]))
             return
 
 

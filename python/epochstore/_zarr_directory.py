@@ -94,9 +94,6 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
         with self._report_deleted_container():
             self._file_system._free_deleted_trees(None if path is None else self._format_path(encode_key(path)))
 
-    def _store_clean_flags(self) -> None:
-        pass
-
     def _find_shape_flag_key(self, path: str) -> str:
         return posixpath.join(path, _SHAPE_FLAG_NAME)
 

@@ -434,7 +434,6 @@ async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_p
         return True
 
     is_created, _ = await _update_node(node, create_node)
-    await asyncio.to_thread(get_conditional_store(node.store_path)._store_clean_flags)
     if not is_created:
         if isinstance(node, AsyncArray):
             raise _ConcurrentCreationError(f"another writer has created a Zarr node at path {node.path!r}")

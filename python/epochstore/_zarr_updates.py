@@ -77,10 +77,6 @@ class ConditionalStore(Store):
     def _free_deleted_keys(self, path: str | None) -> None:
         """Free the space of the deleted directory `path` or, for `None`, that of all abandoned deletions."""
 
-    @abstractmethod
-    def _store_clean_flags(self) -> None:
-        """Let later calls omit the lookup of deletion markers, if there is none."""
-
     def _find_shape_flag_key(self, path: str) -> str | None:
         """Return the key that exists with the shape marker of `path` and is part of a file copy, if there is one."""
         return None

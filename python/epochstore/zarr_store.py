@@ -33,7 +33,6 @@ from epochstore import _native, _zarr_deletion
 from epochstore._arguments import check_integer
 from epochstore._process import report_deleted_container
 from epochstore._zarr_calls import guard_write, record_version
-from epochstore._zarr_clean_flags import CleanFlags, get_clean_flags
 from epochstore._zarr_metadata import current_assignment
 from epochstore._zarr_transactions import (
     INTERNAL_PREFIX,
@@ -219,15 +218,6 @@ class ZarrStore(ConditionalStore):
     def _free_deleted_keys(self, path: str | None) -> None:
         _zarr_deletion.free_deleted_keys(self, path)
 
-    def _store_clean_flags(self) -> None:
-        self._get_clean_flags().store_flags(self)
-
-    def _get_clean_flags(self) -> CleanFlags:
-        return get_clean_flags(self.container.pool._get_native(), self.container._handle, _OBJECT_ID)
-
-    def _find_flag_key(self, key: str) -> str:
-        return self._get_clean_flags().keys[self._open_blobs().locate_key(key.encode())]
-
     async def getsize_prefix(self, prefix: str) -> int:
         # Zarr passes an array's path, which is also a prefix of other arrays' names.
         return await super().getsize_prefix(decode_key(_format_directory(prefix)))
@@ -292,7 +282,7 @@ class ZarrStore(ConditionalStore):
 
     def _read_epochs(self, keys: Sequence[str]) -> Sequence[int | None]:
         with self._report_deleted_container():
-            return self._open_blobs().get_epochs([*map(encode_key, keys)], self.epoch)
+            return self._open_blobs().get_epochs(keys, self.epoch)
 
     def _read_buffer(
         self, key: str, prototype: BufferPrototype | None, byte_range: ByteRequest | None, path: StorePath | None
@@ -311,8 +301,7 @@ class ZarrStore(ConditionalStore):
     def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
         marker_keys = [] if key.startswith(INTERNAL_PREFIX) else _zarr_deletion.list_marker_keys(key.rpartition("/")[0])
         with self._report_deleted_container():
-            deletion_keys = encode_key(self._find_flag_key(key)), marker_keys
-            fields = self._open_blobs().get(key.encode(), start, stop, self._get_read_epoch(), deletion_keys)
+            fields = self._open_blobs().get(key.encode(), start, stop, self._get_read_epoch(), marker_keys)
         return None if fields is None else Blob(*fields)
 
     def _finish_update(self, key: str) -> contextlib.AbstractContextManager[Condition | None]:
@@ -353,10 +342,7 @@ class ZarrStore(ConditionalStore):
             return self._store_blobs(conditions, updates)
 
     def _store_blobs(self, conditions: Conditions, updates: Updates) -> int:
-        return self._open_blobs().commit_updates(
-            [(encode_key(key), epoch) for key, epoch in conditions.items()],
-            [(encode_key(key), value) for key, value in updates.items()],
-        )
+        return self._open_blobs().commit_updates([*conditions.items()], [*updates.items()])
 
     def _open_blobs(self) -> _native.BlobStore:
         return self.container._get_native().open_blob_store(_OBJECT_ID)

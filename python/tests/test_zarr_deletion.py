@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 from pathlib import Path
 from typing import Any
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -51,9 +50,7 @@ def interrupt_deletion(store: ZarrStore, path: str) -> None:
 
 
 def store_legacy_marker(store: ZarrStore, path: str) -> None:
-    """Repeat the first commit of a deletion of release 0.5.0, which stored no flags."""
-    if type(store) is ZarrStore:
-        store._commit_blobs({}, store._get_clean_flags().build_removals())
+    """Repeat the first commit of a deletion of release 0.5.0."""
     marker_key = _zarr_transactions.format_deletion_marker_key(path)
     store._commit_blobs({}, {f"{path}/zarr.json".lstrip("/"): None, marker_key: memoryview(b"")})
 
@@ -85,42 +82,6 @@ def test_rollback_keeps_a_deletion_and_later_keys(
     zarr.create_group(store, path="g")
     assert list_keys(store) == ["g/2/c/7", "g/zarr.json", "zarr.json"]
     assert store.get_sync("g/2/c/7") == VALUE
-
-
-def count_clean_flags(store: ZarrStore) -> int:
-    return sum(epoch is not None for epoch in store._read_epochs(store._get_clean_flags().keys))
-
-
-@pytest.mark.parametrize("is_direct", [False, True])
-def test_clean_flags_exist_only_without_markers(run: epochstore.Run, is_direct: bool) -> None:
-    def write_and_count_flags(path: str) -> int:
-        store.set_sync(f"{path}/key", VALUE) if is_direct else create_array(store, path)
-        return count_clean_flags(store)
-
-    store = ZarrStore(run)
-    group_count = len(store._get_clean_flags().keys)
-    assert write_and_count_flags("a") == write_and_count_flags("b") == group_count > 1
-    for path in "ab":
-        interrupt_deletion(store, path)
-    run.create_snapshot("interrupted")
-    assert [*map(write_and_count_flags, "cab")] == [0, 0, group_count]
-    run.roll_back("interrupted")
-    assert count_clean_flags(store) == 0
-
-
-def test_deletion_after_the_listing_of_markers_prevents_clean_flags(
-    run: epochstore.Run, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def list_and_delete(prefix: bytes, after: bytes | None) -> Any:
-        keys = other_store._list_page(prefix, after)
-        interrupt_deletion(other_store, "a")
-        return keys
-
-    store, other_store, keys = ZarrStore(run), ZarrStore(run), [f"a/{index}" for index in range(8)]
-    store._commit_blobs({}, dict.fromkeys(keys, memoryview(b"1")))
-    monkeypatch.setattr(store, "_list_page", list_and_delete)
-    store.set_sync("b", VALUE)
-    assert [*map(store.get_sync, [*keys, "b"])] == [None] * 8 + [VALUE]
 
 
 def test_paused_deletion_spares_an_array_that_a_rollback_restored(run: epochstore.Run, store: ZarrStore) -> None:
@@ -235,14 +196,3 @@ def test_copy_of_an_interrupted_resize_omits_outer_elements(
         array.resize((6, 2))
         assert array[:].tolist() == [[1, 1]] + [[0, 0]] * 5
         assert not FileSystem(run).exists(f"{path}/.unfinished-resize")
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
-def test_local_growth_after_an_interrupted_shrink_omits_outer_elements(run: epochstore.Run, tmp_path: Path) -> None:
-    array = create_array(open_url_store(run, "data.zarr"), "a")
-    with mock.patch("epochstore._zarr_metadata.clear_outer_elements"):
-        array.resize(2)
-    FileSystem(run).get("data.zarr/a", str(tmp_path / "a"), recursive=True)
-    array = zarr.open_array(tmp_path / "a")
-    array.resize(8)
-    assert array[:].tolist() == [1, 1] + [0] * 6

@@ -138,33 +138,9 @@ impl Object {
         keys: &[(impl AsRef<[u8]>, impl AsRef<[u8]>)],
         position: &ReadPosition,
     ) -> Result<Versioned<Vec<Option<Versioned<Bytes>>>>> {
-        self.read_keys(keys, position, true).await
-    }
-
-    /// Like [`Self::get_many`], but returns no epoch for further reads. Dkeys of one group then cost one round trip.
-    pub async fn get_many_without_epoch(
-        &self,
-        keys: &[(impl AsRef<[u8]>, impl AsRef<[u8]>)],
-        position: &ReadPosition,
-    ) -> Result<Vec<Option<Versioned<Bytes>>>> {
-        Ok(self.read_keys(keys, position, false).await?.value)
-    }
-
-    /// Returns the index of the group that stores `dkey`, as in [`Self::list_group_dkeys`].
-    pub fn locate_dkey(&self, dkey: &[u8]) -> usize {
-        self.container.locate_dkey(self.id, dkey).0.into()
-    }
-
-    async fn read_keys(
-        &self,
-        keys: &[(impl AsRef<[u8]>, impl AsRef<[u8]>)],
-        position: &ReadPosition,
-        exports_epoch: bool,
-    ) -> Result<Versioned<Vec<Option<Versioned<Bytes>>>>> {
         let keys: Vec<_> =
             keys.iter().map(|(dkey, akey)| self.build_key(dkey.as_ref(), akey.as_ref())).collect::<Result<_>>()?;
         let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
-        view.exports_epoch = exports_epoch;
         retry_read!(view, read_values(&mut view, &keys).await)
     }
 

@@ -50,8 +50,6 @@ pub(crate) struct View<'a> {
     pub(crate) container: &'a Container,
     epoch: ReadEpoch,
     is_latest: bool,
-    /// If not set, the caller reads nothing else at this view's epoch, so one query suffices for several dkeys.
-    pub(crate) exports_epoch: bool,
     move_count: u32,
     /// Advanced by the duration of each lookup: one that waited for an outage to end does not predict the next attempt.
     attempt_start_time: Instant,
@@ -88,15 +86,7 @@ impl<'a> View<'a> {
         };
         let (is_latest, timer) =
             (*position == ReadPosition::Latest, container.get_pool().start_retry_timer().start_timeout());
-        Ok(Self {
-            container,
-            epoch,
-            is_latest,
-            exports_epoch: true,
-            move_count: 0,
-            attempt_start_time: Instant::now(),
-            timer,
-        })
+        Ok(Self { container, epoch, is_latest, move_count: 0, attempt_start_time: Instant::now(), timer })
     }
 
     /// Returns the read's epoch. A latest read that has needed no query is valid at any epoch seen so far.
@@ -140,8 +130,7 @@ impl<'a> View<'a> {
         &mut self,
         queries: Vec<(GroupId, Query)>,
     ) -> Result<Vec<Option<QueryResult>>> {
-        let needs_epoch = if self.exports_epoch { has_several_parts(&queries) } else { queries.len() > 1 };
-        if matches!(self.epoch, ReadEpoch::Latest { .. }) && needs_epoch {
+        if matches!(self.epoch, ReadEpoch::Latest { .. }) && has_several_parts(&queries) {
             match make_extent_epoch_queries(&queries) {
                 Some(epoch_queries) => self.run_epoch_queries(epoch_queries).await?,
                 // Callers list further keys at the epoch of a read of values, so it must cover their whole object.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use epochstore_client::{Batch, Bytes, Epoch, Error, Object, ReadPosition, Result, Versioned};
+use epochstore_client::{Batch, Bytes, Epoch, Error, Object, ReadPosition, Result};
 use epochstore_protocol::{decode, encode};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -28,7 +28,7 @@ const SPECULATIVE_PART_COUNT_MAX: usize = 64;
 const LOOKUP_COUNT_MAX: usize = 64;
 
 /// A key, and the epoch of its blob's last write, or `None` if the blob must not exist.
-type Condition = (Vec<u8>, Option<u64>);
+type Condition = (String, Option<u64>);
 
 /// The epoch of a blob's write, its length, and the requested bytes.
 pub(crate) type BlobTuple = (u64, usize, Py<PyBytes>);
@@ -90,62 +90,12 @@ impl NativeBlobStore {
         Ok(())
     }
 
-    /// Returns the values of `parts` and the header of the blob `key`, and the headers of `other_keys`, at one epoch.
-    async fn read_values(
-        &self,
-        key: &[u8],
-        parts: Range<usize>,
-        other_keys: &[impl AsRef<[u8]>],
-        position: &ReadPosition,
-    ) -> Result<[Vec<Option<Versioned<Bytes>>>; 2]> {
-        let part_akeys: Vec<_> = parts.map(format_part_akey).collect();
-        let mut keys: Vec<_> = part_akeys.iter().map(|akey| (key, &akey[..])).chain([(key, HEADER_AKEY)]).collect();
-        keys.extend(other_keys.iter().map(|key| (key.as_ref(), HEADER_AKEY)));
-        let mut values = self.0.get_many_without_epoch(&keys, position).await?;
-        let other_headers = values.split_off(part_akeys.len() + 1);
-        Ok([values, other_headers])
-    }
-
-    /// Like [`Self::read_values`], but returns no values if one of `tombstone_keys` has a non-empty blob.
-    async fn read_live_values(
-        &self,
-        key: &[u8],
-        parts: Range<usize>,
-        tombstone_keys: &[String],
-        position: &ReadPosition,
-    ) -> Result<Vec<Option<Versioned<Bytes>>>> {
-        let [values, tombstones] = self.read_values(key, parts, tombstone_keys, position).await?;
-        for tombstone in tombstones.into_iter().flatten() {
-            if decode::<(u8, usize)>(&tombstone.value)?.1 > 0 {
-                return Ok(Vec::new());
-            }
-        }
-        Ok(values)
-    }
-
-    /// Like [`Self::read_live_values`], but takes one round trip if `flag_key` exists, which excludes any tombstone.
-    async fn read_flagged_values(
-        &self,
-        key: &[u8],
-        parts: Range<usize>,
-        (flag_key, tombstone_keys): (&[u8], &[String]),
-        position: &ReadPosition,
-    ) -> Result<Vec<Option<Versioned<Bytes>>>> {
-        let [values, flags] = self.read_values(key, parts.clone(), &[flag_key], position).await?;
-        let header = &values[parts.len()..];
-        let is_final = flags[0].is_some() || header[0].is_none() || tombstone_keys.is_empty();
-        if is_final || self.read_live_values(key, 0..0, tombstone_keys, position).await? == header {
-            return Ok(values);
-        }
-        self.read_live_values(key, parts, tombstone_keys, position).await
-    }
-
     /// Returns the epoch of the blob's write, its length and the slices within `bounds`. Each lookup reads the header
-    /// and the parts at one epoch. For `deletion_keys`, see [`Self::read_flagged_values`].
+    /// and the parts at one epoch. The blob counts as missing if one of `tombstone_keys` then has a non-empty value.
     async fn read_blob(
         &self,
         key: &[u8],
-        deletion_keys: (&[u8], &[String]),
+        tombstone_keys: &[String],
         bounds: Bounds,
         position: &ReadPosition,
     ) -> Result<Option<(Epoch, usize, Vec<Bytes>)>> {
@@ -154,7 +104,15 @@ impl NativeBlobStore {
         let mut parts = if bounds.start < 0 { 0..0 } else { find_parts(&bounds.resolve(isize::MAX as usize)) };
         parts.end = parts.end.min(parts.start + SPECULATIVE_PART_COUNT_MAX);
         for _ in 0..LOOKUP_COUNT_MAX {
-            let mut values = self.read_flagged_values(key, parts.clone(), deletion_keys, position).await?;
+            let part_akeys: Vec<_> = parts.clone().map(format_part_akey).collect();
+            let mut keys: Vec<_> = part_akeys.iter().map(|akey| (key, &akey[..])).chain([(key, HEADER_AKEY)]).collect();
+            keys.extend(tombstone_keys.iter().map(|key| (key.as_bytes(), HEADER_AKEY)));
+            let mut values = self.0.get_many(&keys, position).await?.value;
+            for tombstone in values.split_off(parts.len() + 1).into_iter().flatten() {
+                if decode::<(u8, usize)>(&tombstone.value)?.1 > 0 {
+                    return Ok(None);
+                }
+            }
             let Some(header) = values.pop().flatten() else { return Ok(None) };
             let (FORMAT_VERSION, length) = decode::<(u8, usize)>(&header.value)? else {
                 return Err(report_malformed("has an unknown format version"));
@@ -190,7 +148,7 @@ impl NativeBlobStore {
         &self,
         py: Python<'_>,
         conditions: Vec<Condition>,
-        updates: Vec<(Vec<u8>, Option<Bound<'_, PyAny>>)>,
+        updates: Vec<(String, Option<Bound<'_, PyAny>>)>,
     ) -> PyResult<u64> {
         let updates = updates
             .into_iter()
@@ -199,28 +157,18 @@ impl NativeBlobStore {
         block_on(py, async || {
             let mut batch = self.0.get_container().begin_batch();
             for (key, expected_epoch) in &conditions {
-                batch.require_value_of_any_dkey(&self.0, key, HEADER_AKEY, expected_epoch.map(Epoch))?;
+                batch.require_value_of_any_dkey(&self.0, key.as_bytes(), HEADER_AKEY, expected_epoch.map(Epoch))?;
             }
             for (key, value) in &updates {
-                self.add_update(&mut batch, key, value.as_ref())?;
+                self.add_update(&mut batch, key.as_bytes(), value.as_ref())?;
             }
             Ok(batch.commit().await?.0)
         })
     }
 
-    /// Returns one key with `prefix` for each group.
-    fn list_group_keys(&self, prefix: &[u8]) -> Vec<Vec<u8>> {
-        self.0.list_group_dkeys(prefix).into_iter().map(Vec::from).collect()
-    }
-
-    /// Returns the index of the group of `key` in `list_group_keys`.
-    fn locate_key(&self, key: &[u8]) -> usize {
-        self.0.locate_dkey(key)
-    }
-
     /// Returns the epoch of each blob's last write.
-    fn get_epochs(&self, py: Python<'_>, keys: Vec<Vec<u8>>, position: Position) -> PyResult<Vec<Option<u64>>> {
-        let keys: Vec<_> = keys.iter().map(|key| (key, HEADER_AKEY)).collect();
+    fn get_epochs(&self, py: Python<'_>, keys: Vec<String>, position: Position) -> PyResult<Vec<Option<u64>>> {
+        let keys: Vec<_> = keys.iter().map(|key| (key.as_bytes(), HEADER_AKEY)).collect();
         let headers = block_on(py, async || self.0.get_many(&keys, &position.into()).await)?.value;
         Ok(headers.into_iter().map(|header| header.map(|header| header.epoch.0)).collect())
     }
@@ -233,10 +181,10 @@ impl NativeBlobStore {
         start: isize,
         stop: Option<usize>,
         position: Position,
-        deletion_keys: (Vec<u8>, Vec<String>),
+        tombstone_keys: Vec<String>,
     ) -> PyResult<Option<BlobTuple>> {
         let blob = block_on(py, async || {
-            self.read_blob(key, (&deletion_keys.0, &deletion_keys.1), Bounds { start, stop }, &position.into()).await
+            self.read_blob(key, &tombstone_keys, Bounds { start, stop }, &position.into()).await
         })?;
         blob.map(|(epoch, length, slices)| export_blob(py, epoch, length, &slices)).transpose()
     }
