@@ -10,13 +10,17 @@ or a mount sees no marker. So later files were removed, and deleted chunks retur
 ## Design
 
 **At a URL,** one commit moves the directory's entry to a hidden directory (`crates/files/src/detached.rs`). No path reaches the tree, so mounts, copies
-and snapshots need no rule. Each commit that frees part of it requires all entries from the hidden directory down. It therefore fails once a rollback or a
-rename has given that part a path. A conditional commit resolves each prefix of its paths once: with separate lookups, its condition could hold in the deleted tree
+and snapshots need no rule. Each commit that frees part of it requires all entries from the hidden directory down. It therefore fails once a rollback
+has given that part a path. [Nothing moves into or out of the tree](bugs/zarr/zarr-deleted-directory-accepts-files.md). A conditional commit resolves each prefix of its paths once: with separate lookups, its condition could hold in the deleted tree
 while its chunk went to the new one.
 
 **In a `ZarrStore`,** all keys below a marker are garbage. A read fetches its ancestors' markers at the epoch of its value, and a listing first lists the markers.
 A creation or a direct `set` requires that there is none, and otherwise finishes the deletion. Other writes need no new condition: they require a document or a generation
 key, which the cleanup removes before its last, empty listing.
+
+**Clean flags** let one request carry that check. Each group has a flag that exists only while the store has no marker, so a read fetches the flag of its key's group, and a direct `set`
+requires it. A marker's commit removes all flags. The next creation or direct `set` creates a token, lists the markers, and stores the flags on the condition that no deletion has removed that token.
+Without a flag, as in data of 0.5.0, a call uses the markers; a read then takes three round trips.
 
 **In a full pool,** the deciding commit must be a bulk removal. A `ZarrStore` removes its first keys in it. At a URL, a refused commit is repeated with the destruction of
 one leaf directory or 32 files. If consolidated metadata lists the member and cannot be rewritten, the deletion is refused, because that entry would read as fill values.
@@ -36,12 +40,13 @@ before chunks, so an array that still opens has all its chunks.
 | The shape marker itself as a file | A quota refuses contents, so an append that has reached the quota could not be fenced and cleared. |
 | Refusing reads below a marker of 0.5.0 | A snapshot cannot repeat the deletion, and restored arrays could not be saved. |
 | Hiding only documents in a `ZarrStore` | A restore that skips existing keys would skip garbage, which its first `set` then removes. |
+| A copy of the marker in each group | With many groups, its puts outnumber the removals, so a full pool would refuse the deletion. Removing flags is always admitted. |
 | A version in each key's prefix | It changes the stored keys, and adds a dependent lookup to every access. |
 | An indirection for the root directory | It adds a lookup to every path. A store at the root is instead emptied in one commit, or refused above 4,096 entries. |
 
 ## Cost
 
-In a `ZarrStore`, a read and a direct `set` also involve the groups of the markers. A writable open makes one listing.
+A writable open makes one listing. The first table precedes the clean flags.
 
 Milliseconds, from alternating runs of 6 servers and the client on 3 cores of a heavily loaded host, with tmpfs and the dev profile. Only one of three runs of 0.5.0
 gave a result; its binary was deleted during the series. Runs of one build differed by up to a factor of 2.
@@ -61,6 +66,15 @@ gave a result; its binary was deleted during the series. Runs of one build diffe
 
 Three runs of a release build of 0.5.0 agree on the large differences: 11 to 18 s for the 500 directories at a URL, and 0.7 to 0.9 ms for a direct `set`.
 Omitting the markers from chunk reads would avoid their cost, but an open handle would then read part of a deleted array.
+
+Clean flags, as medians in milliseconds of three alternating runs under a load average above 100. The first run without them exceeded its timeout of 20 s.
+An overwrite pays for two commits in all groups; that was not measured on a large pool.
+
+| call | without | with |
+|---|---|---|
+| direct `set` of 1 byte | 8.8, 18.6 | 9.3, 4.0, 3.5 |
+| direct `get` of 1 byte | 4.5, 15.4 | 8.6, 1.6, 2.5 |
+| overwrite an array of 5 chunks | 187, 425 | 903, 390, 543 |
 
 ## Tests
 

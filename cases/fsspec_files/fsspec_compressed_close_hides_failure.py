@@ -1,4 +1,4 @@
-"""Closing only a gzip stream or a zip member raises no failed write, in the pool as on a local file. The cause is fsspec.
+"""Closing a gzip stream or a zip member hides a failed write of the file or the archive's directory, as on a local file.
 
 In the pool the process must then exit with a failure. The control also closes the enclosing object, which must raise.
 Promise: FS1 (close makes writes durable, or reports the first failure). Kind: a quota, and `RLIMIT_FSIZE` locally.
@@ -24,6 +24,10 @@ if url.startswith("file:"):
     resource.setrlimit(resource.RLIMIT_FSIZE, (int(byte_count) + 60 if archive_format == "zip" else 0,) * 2)
 file.write(os.urandom(int(byte_count)))
 file.close()
+if archive_format == "zip":
+    # With these entries, only the directory exceeds the quota.
+    owner.zip.filelist[0].comment = bytes(65535)
+    owner.zip.filelist *= 48
 if is_control == "True":
     owner.close()
 print("closed")
@@ -33,8 +37,8 @@ print("closed")
 def check_behaviour(pool):
     for archive_format in ("gzip", "zip"):
         pool.run_command("container", "create", archive_format, "--quota", "2MiB")
-        byte_counts = {f"file://{os.path.abspath(archive_format)}": 100, f"epochstore://{archive_format}/a": 3 * MIB}
-        for url, byte_count in byte_counts.items():
+        for url in (f"file://{os.path.abspath(archive_format)}", f"epochstore://{archive_format}/a"):
+            byte_count = 3 * MIB if url.startswith("epochstore://gzip") else 100
             command = [sys.executable, "-c", PROGRAM, url, archive_format, str(byte_count), str(IS_CONTROL)]
             result = subprocess.run(command, capture_output=True, text=True, check=False)
             assert_equal(result.stdout, "" if IS_CONTROL else "closed\n", f"output for {url} ({result.stderr})")

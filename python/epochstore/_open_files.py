@@ -39,6 +39,7 @@ _LINE_BUFFER_LIFETIME_SECONDS = 0.1
 _LINE_GROWTH_FACTOR = 4
 # A larger read first asks for the size, so that it allocates no more than the file has.
 _UNCHECKED_READ_BYTES_MAX = 64 << 20
+_ZIP_MEMBER_SIGNATURE = b"PK\x03\x04"
 STAGED_NAME_PATTERN = re.compile(rb"\.staged-[0-9a-f]{32}")
 
 MethodT = TypeVar("MethodT", bound=Callable[..., Any])
@@ -78,6 +79,7 @@ class File(io.RawIOBase):
     _has_unreported_writes = False
     # Whether a flush has raised a failure, and no write has returned since.
     _has_failed_flush = False
+    _last_write_end = 0
 
     def __init__(
         self, file_system: FileSystem, path: str, mode: str, position: int = 0, inode_number: int | None = None
@@ -195,16 +197,20 @@ class File(io.RawIOBase):
 
     @_serialize_calls
     def write(self, data: Any) -> int:
+        is_rewrite = self._position < self._last_write_end
         try:
             byte_count = self._queue_write(data)
         except Error as error:
             self._has_unreported_writes &= isinstance(error, InvalidArgumentError)
             raise
-        self._has_unreported_writes, self._has_failed_flush = True, False
+        self._has_unreported_writes, self._has_failed_flush, self._last_write_end = True, False, self._position
         if _exit_handler.exiting_process_id == self._process_id:
             # Other threads and exit handlers can write after the exit has flushed this file.
             with self._fail_exit_on_lost_write():
                 self.flush()
+        elif is_rewrite and isinstance(data, bytes) and data.startswith(_ZIP_MEMBER_SIGNATURE):
+            # Closing a zip member rewrites its header, and relies on a seek to flush. HDF5 seeks too often for that.
+            self.flush()
         return byte_count
 
     def _queue_write(self, data: Any) -> int:

@@ -2,7 +2,7 @@
 //!
 //! That commit moves the directory's entry to [`DETACHED`], which no path reaches. Any number of processes may free such
 //! a tree. Each of their commits requires the entries that lead from there to its directory, so it cannot affect a
-//! directory to which a rollback or a rename has given a path again.
+//! directory to which a rollback has given a path again. The tree's top has no record, so no directory can enter or leave it.
 
 use std::time::Duration;
 
@@ -60,14 +60,14 @@ impl FileSystem {
             return Ok(());
         }
         let (shard, session) = (DETACHED.get_shard(0), self.get_container().get_pool().get_session());
-        let page = self.tree.list_akeys(&shard.build_dkey(), &KeyRange::default(), &self.get_position()).await?;
-        if page.keys.is_empty() {
+        let akeys = self.list_detached_akeys().await?;
+        if akeys.is_empty() {
             return Ok(());
         }
         session.refresh_stale_clock().await?;
         let expiry_time = session.get_clock().to_unix_time().saturating_sub(age_min);
         let prefix = path.map(format_path_prefix);
-        let keys = Vec::from_iter(page.keys.iter().map(|akey| shard.build_key(akey)));
+        let keys = Vec::from_iter(akeys.iter().map(|akey| shard.build_key(akey)));
         for (key, stored) in keys.iter().zip(self.read_values(&keys).await?.value) {
             let other = key.1.get(size_of::<u128>()..).unwrap_or_default();
             let is_related =
@@ -75,13 +75,41 @@ impl FileSystem {
             if let Some(stored) = stored.filter(|stored| is_related || stored.epoch.to_unix_time() <= expiry_time) {
                 let link = Link { keys: vec![key.clone()], directory: decode_value(&stored.value)? };
                 match self.free_directory(vec![link], &Semaphore::new(REQUEST_CONCURRENCY_MAX)).await {
-                    // A process still writes through a directory that it has open. The entry remains for a later call.
+                    // Calls that began before the deletion still add entries. The tree remains for a later call.
                     Err(FileError::NotEmpty(_)) => {}
                     result => result?,
                 }
             }
         }
         Ok(())
+    }
+
+    /// Fails with [`FileError::Removed`] if one of `directories` is in a detached tree. Without such trees it costs one request.
+    pub(crate) async fn check_attachment(&self, directories: &[Node]) -> Result<()> {
+        if directories.iter().all(|&directory| directory == Node::ROOT) {
+            return Ok(());
+        }
+        let akeys = self.list_detached_akeys().await?;
+        for &directory in directories.iter().filter(|_| !akeys.is_empty()) {
+            let (mut next_ancestor, mut visited) = (Some(directory), vec![Node::ROOT]);
+            while let Some(ancestor) = next_ancestor.filter(|ancestor| !visited.contains(ancestor)) {
+                if akeys.iter().any(|akey| akey.starts_with(&ancestor.id.to_le_bytes())) {
+                    return Err(FileError::Removed(directory.describe()));
+                }
+                visited.push(ancestor);
+                next_ancestor = match self.read_record(ancestor).await {
+                    // The removal is concurrent with this call, or the caller's commit detects it.
+                    Err(FileError::Removed(_)) => None,
+                    result => result?.value.parent,
+                };
+            }
+        }
+        Ok(())
+    }
+
+    async fn list_detached_akeys(&self) -> Result<Vec<Bytes>> {
+        let (dkey, range) = (DETACHED.get_shard(0).build_dkey(), KeyRange { limit: usize::MAX, ..KeyRange::default() });
+        Ok(self.tree.list_akeys(&dkey, &range, &self.get_position()).await?.keys)
     }
 
     /// Destroys the directory at the end of `links` and its descendants, for as long as all `links` exist.
@@ -163,6 +191,7 @@ impl Transaction<'_> {
         if is_pool_full && self.destroy_first_leaf(directory).await? {
             return Ok(());
         }
+        self.remove_record(directory)?;
         let akey = [&directory.id.to_le_bytes()[..], &format_path_prefix(path)].concat();
         self.put_value(&DETACHED.get_shard(0).build_key(&akey), &directory)
     }

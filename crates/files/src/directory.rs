@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use epochstore_client::{KeyRange, ReadPosition, Versioned};
 use epochstore_protocol::{CHUNK_BYTES_MAX, draw_random_bytes, draw_random_id};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
 use crate::error::{quote_name, reject_argument};
 use crate::format::{
@@ -116,10 +116,13 @@ impl FileSystem {
         new_node: NewNode,
         creator: Creator,
     ) -> Result<Node> {
-        Ok(self.create_observed_node(directory, name, new_node, creator).await?.metadata.node)
+        self.check_writable()?;
+        let parent = self.read_record(directory).await?.value;
+        Ok(self.create_node(directory, &parent, name, new_node, creator).await?.metadata.node)
     }
 
-    /// Like [`Self::create_entry`], but returns the state that the commit has stored.
+    /// Like [`Self::create_entry`], but returns the state that the commit has stored. It also refuses a `directory` whose
+    /// ancestor has been deleted as a tree since the caller's lookup.
     pub async fn create_observed_node(
         &self,
         directory: Node,
@@ -128,9 +131,20 @@ impl FileSystem {
         creator: Creator,
     ) -> Result<ObservedNode> {
         self.check_writable()?;
-        // The commit has no condition on this record, which would add the parent's group to every creation.
-        let parent = self.read_record(directory).await?.value;
-        let base = creator.build_record(&parent, matches!(new_node, NewNode::Directory));
+        let (parent, ()) = try_join(self.read_record(directory), self.check_attachment(&[directory])).await?;
+        self.create_node(directory, &parent.value, name, new_node, creator).await
+    }
+
+    /// The commit has no condition on the record `parent`, which would add its group to every creation.
+    async fn create_node(
+        &self,
+        directory: Node,
+        parent: &Record,
+        name: &[u8],
+        new_node: NewNode,
+        creator: Creator,
+    ) -> Result<ObservedNode> {
+        let base = creator.build_record(parent, matches!(new_node, NewNode::Directory));
         let (kind, record) = match new_node {
             NewNode::File { chunk_bytes } => {
                 let chunk_bytes = self.choose_chunk_bytes(chunk_bytes)?;
@@ -224,7 +238,9 @@ impl FileSystem {
             let node = node.ok_or_else(|| FileError::NotFound(quote_name(source_name)))?;
             transaction.check_sticky_bit(source_directory, source_name, node).await?;
             self.commit_before_rename(node).await?;
-            let unlinked = match transaction.read_entry(target_directory, target_name).await? {
+            let directories = [source_directory, target_directory];
+            let check = self.check_attachment(if source_directory == target_directory { &[] } else { &directories });
+            let unlinked = match try_join(transaction.read_entry(target_directory, target_name), check).await?.0 {
                 Some(_) if !may_replace => return Err(FileError::AlreadyExists(quote_name(target_name))),
                 Some(_) if source == target => return Ok((node, None)),
                 // A concurrent call has done this rename between the two reads.
@@ -319,13 +335,21 @@ impl Transaction<'_> {
         self.remove_values(&[node.build_record_key(), node.build_time_key()])
     }
 
-    /// The commit is conditional on the parent of every new ancestor, so concurrent moves cannot form a cycle.
+    /// The commit is conditional on the record of every old and new ancestor, so concurrent moves cannot form a cycle,
+    /// and neither parent is in a detached tree.
     async fn change_parent(&mut self, directory: Node, name: &[u8], parent: Node) -> Result<()> {
-        let (mut next_ancestor, mut ancestors) = (Some(parent), Vec::new());
+        if self.require_ancestors(Some(parent)).await?.contains(&directory) {
+            return Err(reject_argument(format!("directory {} cannot move into itself", quote_name(name))));
+        }
+        let record = self.read_record(directory).await.map_err(convert_removal_to_conflict)?;
+        self.require_ancestors(record.parent).await?;
+        self.put_dated_record(directory, &Record { parent: Some(parent), ..record })
+    }
+
+    /// Returns `parent` and its ancestors below the root, and makes the commit fail if one of their records changes.
+    async fn require_ancestors(&mut self, parent: Option<Node>) -> Result<Vec<Node>> {
+        let (mut next_ancestor, mut ancestors) = (parent, Vec::new());
         while let Some(ancestor) = next_ancestor.filter(|&ancestor| ancestor != Node::ROOT) {
-            if ancestor == directory {
-                return Err(reject_argument(format!("directory {} cannot move into itself", quote_name(name))));
-            }
             if ancestors.contains(&ancestor) {
                 // The records were read at different epochs.
                 return Err(report_conflict(&ancestor.describe()));
@@ -333,8 +357,7 @@ impl Transaction<'_> {
             ancestors.push(ancestor);
             next_ancestor = self.read_record(ancestor).await.map_err(convert_removal_to_conflict)?.parent;
         }
-        let record = self.read_record(directory).await.map_err(convert_removal_to_conflict)?;
-        self.put_dated_record(directory, &Record { parent: Some(parent), ..record })
+        Ok(ancestors)
     }
 }
 

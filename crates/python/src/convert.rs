@@ -5,6 +5,13 @@ use epochstore_dataset::{
     Attribute, AttributeValue, CheckpointInfo, CheckpointSelector, Hyperslab, VariableDefinition,
 };
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+/// Returns `epochstore.errors`. It is cached, because a finalizer at the interpreter's exit can import nothing.
+pub(crate) fn import_errors(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
+    static MODULE: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    Ok(MODULE.get_or_try_init(py, || py.import("epochstore.errors").map(Bound::unbind))?.bind(py))
+}
 
 /// Returns the exception of `epochstore.errors` that stands for `error`.
 pub(crate) fn convert_error(py: Python<'_>, error: Error) -> PyErr {
@@ -24,8 +31,7 @@ pub(crate) fn convert_error(py: Python<'_>, error: Error) -> PyErr {
         Error::VersionMismatch(_) => "VersionMismatchError",
         Error::Malformed(_) | Error::Io(_) | Error::Internal(_) => "Error",
     };
-    let exception =
-        py.import("epochstore.errors").and_then(|module| module.call_method1(class_name, (error.to_string(),)));
+    let exception = import_errors(py).and_then(|module| module.call_method1(class_name, (error.to_string(),)));
     exception.map_or_else(|import_error| import_error, PyErr::from_value)
 }
 
