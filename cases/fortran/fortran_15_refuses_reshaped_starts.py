@@ -33,7 +33,7 @@ contains
     integer, allocatable :: starts(:, :)
     ALLOCATION
     starts = reshape(indexes, [2, point_count])
-    call epochstore_put_extents(writer, 'field', values, starts, status=status)
+    call epochstore_put_extents(writer, 'field', values, STARTS, status=status)
   end subroutine
 end module
 
@@ -54,9 +54,9 @@ end program
 """
 
 
-def check_behaviour(pool, stack_word="loc(values)"):
+def check_behaviour(pool, stack_word="loc(values)", starts="starts"):
     source = PROGRAM.replace("ALLOCATION", "allocate (starts(2, point_count))" if IS_CONTROL else "")
-    source = source.replace("STACK_WORD", stack_word)
+    source = source.replace("STACK_WORD", stack_word).replace("STARTS", starts)
     compiler, runtime_flags = find_gfortran(15)
     compile_fortran_module(compiler)
     flags = ["-no-pie", "epochstore.o", *get_link_flags(), *runtime_flags]

@@ -1,6 +1,7 @@
 """With gfortran 15, `starts = reshape(...)` must be accepted if an earlier call has left 16 on the stack.
 
-Its descriptor then equals that of a pointer to a component of 16-byte structures.
+Its descriptor then equals that of a pointer to a component of 16-byte structures, so only the generic interface can
+tell them apart.
 Promise: CF12. Kind: plain use. The control allocates `starts` before the assignment.
 """
 

@@ -9,6 +9,10 @@
 ! Its preprocessor has no operator that joins tokens.
 #define EXPAND_NAME(name) name
 #define JOIN_NAMES(prefix,suffix) EXPAND_NAME(prefix)EXPAND_NAME(_)EXPAND_NAME(suffix)
+#if __GNUC__ >= 13
+! These versions pass on the uninitialized `span` of an allocatable array.
+#define HAS_ALLOCATABLE_EXTENTS
+#endif
 #else
 #define PACKED_BY_CALLER
 #define JOIN_TOKENS(prefix,suffix) prefix##_##suffix

@@ -16,7 +16,7 @@ module epochstore_descriptors
   ! The actual argument may have an assumed size.
   integer, parameter, public :: UNKNOWN_ATTRIBUTE = 3
 #ifdef __GFORTRAN__
-  public :: descriptor_t, get_descriptor, get_descriptor_with_span, needs_packing, pack_array, unpack_elements
+  public :: descriptor_t, get_descriptor, get_descriptor_with_span, has_address, needs_packing, pack_array, unpack_elements
 
   type, bind(c) :: dimension_t
     ! In elements.
@@ -110,6 +110,16 @@ contains
     type(*), intent(in), target :: values(..)
     descriptor = get_descriptor_with_span(values)
     descriptor%span = 0
+  end function
+
+  ! Whether the argument is present and, if it is allocatable, allocated.
+  logical function has_address(values)
+    type(*), intent(in), optional :: values(..)
+    type(descriptor_t) :: descriptor
+    has_address = present(values)
+    if (.not. has_address) return
+    descriptor = get_descriptor(values)
+    has_address = c_associated(descriptor%address)
   end function
 
   ! A `span` that no structure can have is uninitialized, and becomes 0.

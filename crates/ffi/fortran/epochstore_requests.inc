@@ -7,6 +7,8 @@ module epochstore_requests
 
   integer, parameter :: SELECTION_REQUEST = 1, ZERO_COPY_REQUEST = 2, EXTENTS_REQUEST = 3, ATTRIBUTE_REQUEST = 4
   integer, parameter :: DECOMPOSED_REQUEST = 5
+  ! An EXTENTS_REQUEST whose `starts` and `counts` are whole allocatable arrays.
+  integer, parameter :: ALLOCATABLE_EXTENTS_REQUEST = 6
   ! A zero-copy put of a smaller array copies it, which takes less time than waiting for the servers.
   integer(c_size_t), parameter :: ZERO_COPY_BYTES_MIN = 16 * 1024**2
 
@@ -32,6 +34,15 @@ module epochstore_requests
     ! Whether the values are a whole pointer, whose descriptor has a valid `span`.
     logical :: is_pointer = .false.
   end type
+
+  ! Prepares the boxes once, for variables of `shape`. Column i of `starts` and `counts` describes box i.
+  interface epochstore_create_decomposition
+    module procedure create_decomposition
+#ifdef HAS_ALLOCATABLE_EXTENTS
+    ! gfortran selects the last matching procedure, and tells these from the first by the declaration of `run`.
+    module procedure create_decomposition_int32, create_decomposition_int64
+#endif
+  end interface
 
 contains
 
@@ -69,6 +80,19 @@ contains
       call describe_selection(request, array_shape, start, count, stride, memory_start)
     case (EXTENTS_REQUEST)
       call describe_extents(request, start, count)
+      if (request%code == EPOCHSTORE_OK) call check_layout('starts', start, request%code)
+      if (request%code == EPOCHSTORE_OK .and. present(count)) call check_layout('counts', count, request%code)
+#ifdef HAS_ALLOCATABLE_EXTENTS
+    case (ALLOCATABLE_EXTENTS_REQUEST)
+      request%kind = EXTENTS_REQUEST
+      if (.not. has_address(start)) then
+        request%code = reject_argument('starts is not allocated')
+      else if (has_address(count)) then
+        call describe_extents(request, start, count)
+      else
+        call describe_extents(request, start)
+      end if
+#endif
     case (ATTRIBUTE_REQUEST)
       request%attribute%variable = store_text(request%arena, variable)
       request%attribute%name = store_text(request%arena, name)
@@ -164,9 +188,7 @@ contains
     if (request%code /= EPOCHSTORE_OK) return
     request%extents = extents_t(size(starts, 1, c_int), max(size(starts, 2, c_size_t), 0_c_size_t), stored_starts, &
                                 c_null_ptr)
-    call check_layout('starts', starts, request%code)
     if (.not. present(counts)) return
-    call check_layout('counts', counts, request%code)
     request%extents%counts = store_columns('counts', counts, 0)
     if (request%code /= EPOCHSTORE_OK) return
     if (any(max(shape(counts, c_size_t), 0_c_size_t) /= max(shape(starts, c_size_t), 0_c_size_t))) &
@@ -191,22 +213,58 @@ contains
     end function
   end subroutine
 
-  ! Prepares the boxes once, for variables of `shape`. Column i of `starts` and `counts` describes box i.
-  subroutine epochstore_create_decomposition(run, shape, decomposition, starts, counts, status)
-    integer(epochstore_handle), intent(in) :: run
 #if __GNUC__ < 16
-    type(*), intent(in) PACKED_BY_CALLER :: shape(..)
+#define SHAPE_ATTRIBUTES PACKED_BY_CALLER
 #else
-    type(*), intent(in) :: shape(..)
+#define SHAPE_ATTRIBUTES
 #endif
+  subroutine create_decomposition(run, shape, decomposition, starts, counts, status)
+    integer(epochstore_handle), intent(in) :: run(..)
+    type(*), intent(in) SHAPE_ATTRIBUTES :: shape(..)
+    integer(epochstore_handle), intent(out) :: decomposition
     type(*), intent(in) :: starts(..)
+    type(*), intent(in), optional :: counts(..)
+    integer, intent(out), optional :: status
+    call prepare_boxes(EXTENTS_REQUEST, read_handle(run), shape, decomposition, starts, counts, status)
+  end subroutine
+
+#ifdef HAS_ALLOCATABLE_EXTENTS
+  subroutine create_decomposition_int32(run, shape, decomposition, starts, counts, status)
+    type(*), intent(in), target :: run
+    type(*), intent(in) SHAPE_ATTRIBUTES :: shape(..)
+    integer(epochstore_handle), intent(out) :: decomposition
+    integer(c_int32_t), allocatable, intent(in) :: starts(..)
+    integer(c_int32_t), allocatable, intent(in), optional :: counts(..)
+    integer, intent(out), optional :: status
+    integer(epochstore_handle), pointer :: handle
+    call c_f_pointer(c_loc(run), handle)
+    call prepare_boxes(ALLOCATABLE_EXTENTS_REQUEST, handle, shape, decomposition, starts, counts, status)
+  end subroutine
+
+  subroutine create_decomposition_int64(run, shape, decomposition, starts, counts, status)
+    type(*), intent(in), target :: run
+    type(*), intent(in) SHAPE_ATTRIBUTES :: shape(..)
+    integer(epochstore_handle), intent(out) :: decomposition
+    integer(c_int64_t), allocatable, intent(in) :: starts(..)
+    integer(c_int64_t), allocatable, intent(in), optional :: counts(..)
+    integer, intent(out), optional :: status
+    integer(epochstore_handle), pointer :: handle
+    call c_f_pointer(c_loc(run), handle)
+    call prepare_boxes(ALLOCATABLE_EXTENTS_REQUEST, handle, shape, decomposition, starts, counts, status)
+  end subroutine
+#endif
+
+  subroutine prepare_boxes(kind, run, shape, decomposition, starts, counts, status)
+    integer, intent(in) :: kind
+    integer(epochstore_handle), intent(in) :: run
+    type(*), intent(in) :: shape(..), starts(..)
     integer(epochstore_handle), intent(out) :: decomposition
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status
     type(request_t), pointer :: request
     type(c_ptr) :: lengths
     decomposition = 0
-    request => create_request(EXTENTS_REQUEST, run, '', [0_c_int64_t], starts, counts)
+    request => create_request(kind, run, '', [0_c_int64_t], starts, counts)
     if (request%code == EPOCHSTORE_OK) then
       lengths = store_indexes(request%arena, 'shape', shape, request%extents%dimension_count, 0, request%code)
       if (request%code == EPOCHSTORE_OK) &

@@ -35,6 +35,11 @@
 #define HANDLE_TYPE integer(epochstore_handle)
 #endif
 #endif
+#if defined(IS_INTERFACE) && defined(HAS_ALLOCATABLE_EXTENTS)
+#define STARTS_SHAPE (:, :)
+#else
+#define STARTS_SHAPE (..)
+#endif
 #define SPECIFIC(generic) JOIN_NAMES(JOIN_NAMES(generic,TYPE_NAME),RANK_NUMBER)
 
 BEGIN_GENERIC(epochstore_put)
@@ -119,7 +124,7 @@ BEGIN_GENERIC(epochstore_put_extents)
     HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
     INPUT_TYPE :: values VALUES_SHAPE
-    type(*), intent(in) :: starts(..)
+    type(*), intent(in) :: starts STARTS_SHAPE
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status
     STATEMENT(call write_array(EXTENTS_REQUEST, attribute, checkpoint, name, values, status, starts, counts))
@@ -133,7 +138,7 @@ BEGIN_GENERIC(epochstore_get_extents)
     HANDLE_TYPE, intent(in) :: checkpoint
     character(*), intent(in) :: name
     OUTPUT_TYPE :: values VALUES_SHAPE
-    type(*), intent(in) :: starts(..)
+    type(*), intent(in) :: starts STARTS_SHAPE
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status
     STATEMENT(call read_array(EXTENTS_REQUEST, attribute, checkpoint, name, values, status, starts, counts))
@@ -166,6 +171,15 @@ BEGIN_GENERIC(epochstore_get_decomposed)
   end subroutine
 END_GENERIC(epochstore_get_decomposed)
 #endif
+#undef SPECIFIC
+
+! One procedure of assumed rank serves all ranks, so it follows the last.
+#if defined(HAS_ALLOCATABLE_EXTENTS) && !defined(IS_TEXT) && (defined(VALUES_ATTRIBUTE) || RANK_NUMBER == 8)
+#define INDEX_KIND c_int32_t
+#include "epochstore_allocatable_extents.inc"
+#define INDEX_KIND c_int64_t
+#include "epochstore_allocatable_extents.inc"
+#endif
 
 #undef VALUES_SHAPE
 #undef INPUT_TYPE
@@ -174,6 +188,6 @@ END_GENERIC(epochstore_get_decomposed)
 #undef VALUES_ATTRIBUTE
 #undef ACTUAL_ATTRIBUTE
 #undef IS_POINTER
-#undef SPECIFIC
+#undef STARTS_SHAPE
 #undef RANK_NUMBER
 #undef RANK_SHAPE

@@ -30,14 +30,9 @@
     type(*), dimension(..), intent(in), optional :: start, count, stride
     type(*), intent(in) :: memory_start(..)
     integer, intent(out), optional :: status
-    type(descriptor_t) :: descriptor
     integer(c_int) :: code
-    logical :: has_memory_start
     integer(epochstore_handle), pointer :: handle
     call c_f_pointer(c_loc(checkpoint), handle)
-    ! An absent optional argument of the caller has a null address.
-    descriptor = get_descriptor(memory_start)
-    has_memory_start = c_associated(descriptor%address)
     code = EPOCHSTORE_OK
     call check_layout('values', values, code)
     ! An assumed size is passed like an empty section, and the library refuses a `count` that exceeds that.
@@ -45,7 +40,8 @@
         code = reject_argument('the array may have an assumed size, so memory_start needs count')
     if (code /= EPOCHSTORE_OK) then
       call report_status(code, status)
-    else if (has_memory_start) then
+    else if (has_address(memory_start)) then
+      ! An absent optional argument of the caller has a null address.
       call read_array(SELECTION_REQUEST, UNKNOWN_ATTRIBUTE, handle, name, values, status, SELECTION_ARGUMENTS)
     else
       call read_array(SELECTION_REQUEST, UNKNOWN_ATTRIBUTE, handle, name, values, status, start, count, stride)

@@ -16,6 +16,7 @@ module TRANSFER_MODULE
   public :: epochstore_handle, absent_argument_t, write_array, read_array, read_handle
   public :: NO_ATTRIBUTE, POINTER_ATTRIBUTE, ALLOCATABLE_ATTRIBUTE
   public :: SELECTION_REQUEST, ZERO_COPY_REQUEST, EXTENTS_REQUEST, ATTRIBUTE_REQUEST, DECOMPOSED_REQUEST
+  public :: ALLOCATABLE_EXTENTS_REQUEST
 #ifndef IS_TEXT
   public :: start_get, start_get_decomposed
 #ifdef __GFORTRAN__

@@ -159,6 +159,8 @@ contains
 
   subroutine test_errors()
     integer :: block(3, 2)
+    integer, allocatable :: vector(:)
+    allocate (vector(2), source=1)
     block = 0
     call epochstore_open_checkpoint(run, checkpoint, step=99, status=status)
     call check_error(EPOCHSTORE_ERROR_NOT_FOUND, 'step=99')
@@ -178,7 +180,7 @@ contains
     call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'float32')
     call epochstore_put(checkpoint, 'v', 1, start=[1.0, 1.0], status=status)
     call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'start must have 32-bit or 64-bit integers')
-    call epochstore_put_extents(checkpoint, 'v', 1, [1, 1], status=status)
+    call epochstore_put_extents(checkpoint, 'v', 1, vector, status=status)
     call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'starts must have rank 2')
     call epochstore_set_attribute(checkpoint, 'text', 'a' // achar(0) // 'b', status=status)
     call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'NUL character at position 2')

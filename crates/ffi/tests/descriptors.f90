@@ -9,7 +9,7 @@ recursive subroutine fill_stack(word)
 end subroutine
 
 module descriptor_tests
-  use, intrinsic :: iso_fortran_env, only: compiler_version
+  use, intrinsic :: iso_fortran_env, only: compiler_version, int64
   use epochstore
   implicit none
   integer(epochstore_handle) :: run, writer, reader = 0
@@ -67,15 +67,45 @@ contains
     if (any(blocking /= source)) error stop 'wrong values in a section of an assigned array'
     blocking(:, :) = -source
     call epochstore_get(reader, 'grid', blocking, start, lengths, memory_start=start)
-    call epochstore_get_extents(reader, 'grid', points, starts, status=status)
-    if (is_span_plausible .and. status /= EPOCHSTORE_OK) then
-      call check_refusal('no reliable layout for starts')
-      call epochstore_get_extents(reader, 'grid', points, starts + 0)
-    end if
+    call epochstore_get_extents(reader, 'grid', points, starts)
     call epochstore_start_get(reader, 'grid', started)
     call epochstore_wait_for_gets(reader)
     if (any(blocking /= source) .or. any(started /= source) .or. any(points /= [2, 7, 12])) &
         error stop 'wrong values in an assigned array'
+  end subroutine
+
+  ! Whole allocatable `starts` and `counts` work with any `span`, and with every form of the values.
+  subroutine test_assigned_extents()
+    integer, allocatable :: starts(:, :), counts(:, :), unallocated(:, :), assigned(:)
+    integer(int64), allocatable :: wide_starts(:, :), wide_counts(:, :)
+    integer, pointer :: numbers(:)
+    integer(epochstore_handle) :: decomposition
+    integer :: points(3), boxes(2, 3)
+    starts = spread(grid(:3, 1), 1, 2)
+    counts = spread(grid(2:1:-1, 1), 2, 3)
+    wide_starts = spread(int(grid(:3, 1), int64), 1, 2)
+    wide_counts = spread(int(grid(2:1:-1, 1), int64), 2, 3)
+    assigned = maxval(grid, 1)
+    call begin_checkpoint()
+    call epochstore_put_extents(writer, 'grid', assigned, wide_starts)
+    call commit_and_reopen()
+    call epochstore_get_extents(reader, 'grid', points, starts, unallocated)
+    if (any(points /= [4, 8, 12])) error stop 'wrong values with unallocated counts'
+    call epochstore_get_extents(reader, 'grid', boxes, starts, counts)
+    if (any([boxes] /= [4, 0, 8, 0, 12, 0])) error stop 'wrong values with assigned counts'
+    numbers => mesh(:3, 1)%number
+    call epochstore_get_extents(reader, 'grid', numbers, starts)
+    if (any(mesh(:3, 1)%number /= [4, 8, 12])) error stop 'wrong values in a pointer with assigned starts'
+    if (compiler_version() >= 'GCC version 13') then
+      call epochstore_get_extents(reader, 'grid', points, unallocated, status=status)
+      call check_refusal('starts is not allocated')
+    end if
+    call epochstore_create_decomposition(run, [4, 3], decomposition, starts)
+    call epochstore_close(decomposition)
+    call epochstore_create_decomposition(run, [4, 3], decomposition, wide_starts, wide_counts)
+    boxes = -1
+    call epochstore_get_decomposed(reader, 'grid', boxes, decomposition)
+    if (any([boxes] /= [4, 0, 8, 0, 12, 0])) error stop 'wrong values with an assigned decomposition'
   end subroutine
 
   subroutine test_component_pointer(numbers)
@@ -312,6 +342,8 @@ program descriptors
   do word_index = 1, size(STACK_WORDS)
     call fill_stack(STACK_WORDS(word_index))
     call test_assigned_arrays(STACK_WORDS(word_index) == 16 .and. compiler_version() >= 'GCC version 13')
+    call fill_stack(STACK_WORDS(word_index))
+    call test_assigned_extents()
   end do
   cells%number = [1, 2, 3, 4, 5, 6]
   numbers => cells%number

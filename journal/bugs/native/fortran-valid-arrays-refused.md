@@ -17,11 +17,27 @@ restarts that work in 0.4.0. The compiler's fault needs a rare construct, and af
 
 A limit of 4 MiB on `span` would transfer wrong elements of larger structures.
 
-**Open.** Sections of `character(:)` arrays transfer other elements, as in 0.4.0 (fortran_deferred_length_section). A small
-uninitialized `span` still causes a refusal (fortran_15_small_span_refuses_starts), and so can a low address for a short array in a
-large heap. Accepting those would transfer wrong elements of pointers.
+**Second fix.** The test of the mapped memory still let the stack's contents and the address layout decide, and
+fortran_15_refuses_reshaped_starts failed once by chance. Now `starts` and `counts` that are whole allocatable arrays select procedures of
+their own, as values do, and those do not read `span`. The module compiles in 17 to 18 s at `-O2` with gfortran 15 and 16, and in 13 s with 12, which needs none.
+
+No declaration of a dummy argument lets the callee tell the two kinds apart. These are the spans that gfortran 15.2 passes, with 48 on the stack,
+for an assigned array `a` of 4-byte integers and a pointer `p` to a component of 8-byte structures. `type(*)` and `class(*)`, assumed rank and shape, and `target` make no difference to the first row.
+
+| dummy argument | `a` | `a(3:)` | `p` | `p(3:)` | fault |
+|---|---|---|---|---|---|
+| plain | 48 | 48 | 8 | 8, wrong address | |
+| `type(*), contiguous` | 48 | 48 | packed | packed | A function's pointer arrives unpacked with the span 4. An absent optional argument crashes. |
+| `pointer, intent(in)` | 4 | 4 | 8 | 8, wrong address | It matches only targets, and `cells%number` loses its offset. |
+
+So only the generic interface can, and only for whole arrays. One procedure for each combination of `start`, `count`, `stride` and `memory_start` was not
+built: their attributes and two kinds would multiply about 1,000 procedures.
+
+**Open.** Sections of `character(:)` arrays transfer other elements, as in 0.4.0 (fortran_deferred_length_section). A plausible
+uninitialized `span` still causes the refusal of a section (fortran_15_small_span_refuses_section), and of a whole array as another index argument or as names.
+Accepting those would transfer wrong elements of pointers. It never causes a wrong transfer.
 
 **Cost.** Up to two `msync` calls for an argument that was refused before.
 
-**Tests.** fortran_fixed_length_texts_refused, fortran_15_refuses_reshaped_starts, and `test_large_structures` in
+**Tests.** fortran_fixed_length_texts_refused, fortran_15_refuses_reshaped_starts, fortran_15_small_span_refuses_starts, and `test_large_structures` and `test_assigned_extents` in
 crates/ffi/tests/descriptors.f90.
