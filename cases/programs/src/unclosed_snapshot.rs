@@ -10,7 +10,7 @@ pub async fn main() {
     let result = match arguments.get(2) {
         Some(_) => container.create_snapshot("last-write").await,
         None => {
-            let source = Snapshot { name: String::new(), epoch, expiry_time: None };
+            let source = Snapshot::new(String::new(), epoch, None);
             container.copy_snapshot(&source, "last-write", None).await
         }
     };

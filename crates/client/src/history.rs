@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use epochstore_protocol::{Change, Epoch, Mutation, ObjectId, Query, QueryResult, ValueKey};
+use epochstore_protocol::{Change, Epoch, Mutation, ObjectId, Query, QueryResult, ValueKey, decode, encode};
 use epochstore_session::WriteOperation;
 
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
+use crate::object::RESERVED_OBJECT_MIN;
 use crate::run_settings::{
     ATTEMPTS_DKEY, KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, RUN_OBJECT, SETTINGS_DKEY, unlist_record,
 };
@@ -14,6 +16,11 @@ use crate::support::{reject_reply, validate_name};
 use crate::values::build_put_operation;
 use crate::view::{View, retry_read};
 use crate::{Array, Container, Error, KeyRange, Object, ReadPosition, Result, Selection, Versioned};
+
+/// Its one value is the servers' wall time at the last rollback of a file tree. Part of the stored format.
+const ROLLBACK_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 2);
+const ROLLBACK_DKEY: &[u8] = b"rollback";
+const ROLLBACK_AKEY: &[u8] = b"time";
 
 /// A difference between two states of a container. Data that was written again with equal bytes may be reported too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,16 +48,32 @@ impl Container {
     pub async fn roll_back(&self, snapshot: &str) -> Result<Epoch> {
         let epoch = self.get_snapshot(snapshot).await?.epoch;
         let mut timer = self.get_pool().start_retry_timer();
+        let first_key = KeyRange { limit: 1, ..KeyRange::default() };
+        let mut is_dated =
+            !self.open_file_tree_object().list_dkeys(&first_key, &ReadPosition::Epoch(epoch)).await?.keys.is_empty();
         loop {
-            match self.try_roll_back(epoch).await {
+            match self.try_roll_back(epoch, is_dated).await {
+                // The rollback may be what frees the space. Its files then have the times of their last puts.
+                Err(Error::NoSpace(_)) if std::mem::take(&mut is_dated) => {}
                 Err(Error::ConditionFailed(_)) if timer.wait_for_retry().await => {}
                 result => return result,
             }
         }
     }
 
-    /// Restores `epoch` and writes the current settings on top of it, unless they change meanwhile.
-    async fn try_roll_back(&self, epoch: Epoch) -> Result<Epoch> {
+    /// Returns the servers' wall time, since 1970, and the epoch of the last rollback that has restored files.
+    pub async fn find_rollback_time(&self, position: &ReadPosition) -> Result<Option<Versioned<Duration>>> {
+        let stored = self.open_rollback_object().get(ROLLBACK_DKEY, ROLLBACK_AKEY, position).await?.value;
+        stored.map(|Versioned { epoch, value }| Ok(Versioned { epoch, value: decode(&value)? })).transpose()
+    }
+
+    fn open_rollback_object(&self) -> Object {
+        Object { container: self.clone(), id: ROLLBACK_OBJECT }
+    }
+
+    /// Restores `epoch` and writes the current settings on top of it, unless they change meanwhile. If `is_dated`, it
+    /// also stores the time for [`Self::find_rollback_time`].
+    async fn try_roll_back(&self, epoch: Epoch, is_dated: bool) -> Result<Epoch> {
         let (object, group) = (self.open_object(RUN_OBJECT)?, self.locate_dkey(RUN_OBJECT, SETTINGS_DKEY));
         let build_operation = |mutation| WriteOperation::Metadata { group, mutation };
         let keys = [KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY].map(|akey| (SETTINGS_DKEY, akey));
@@ -67,6 +90,16 @@ impl Container {
         // An attempt that begins after the settings were read fails their condition, so none is missed.
         updates.extend(build_record_puts(&object, epoch).await?);
         updates.extend(self.build_staging_deletions(epoch).await?);
+        let key = self.open_rollback_object().build_key(ROLLBACK_DKEY, ROLLBACK_AKEY)?;
+        updates.push(if is_dated {
+            let session = self.get_pool().get_session();
+            session.refresh_stale_clock().await?;
+            build_put_operation(key, encode(&session.get_wall_time()).into())
+        } else {
+            // A restored time would seem to be that of this rollback.
+            let group = self.locate_dkey(ROLLBACK_OBJECT, ROLLBACK_DKEY);
+            WriteOperation::Metadata { group, mutation: Mutation::PunchValue(key) }
+        });
         operations.extend(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).chain(updates));
         self.commit_operations(operations).await
     }
@@ -163,7 +196,7 @@ async fn compute_differences(view: &mut View<'_>, base: Epoch, base_arrays: &[Ar
     }
     for change in list_changes(view, base).await? {
         match change {
-            Change::Value(key) if key.object == DIRECTORY_OBJECT => {}
+            Change::Value(key) if [DIRECTORY_OBJECT, ROLLBACK_OBJECT].contains(&key.object) => {}
             Change::Value(key) => differences.push(Difference::Value(key)),
             Change::Region(object, _) if staged_objects.contains(&object) => {}
             Change::Region(object, region) => {

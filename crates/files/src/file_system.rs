@@ -1,9 +1,11 @@
 //! The handle of a container's tree.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_client::{Container, Epoch, Object, ReadPosition, Versioned, WriteBudget};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::format::Key;
@@ -35,6 +37,8 @@ pub struct FileSystem {
     pub(crate) in_flight_budget: Arc<WriteBudget>,
     pub(crate) open_files: Arc<OpenFiles>,
     pub(crate) owner_check: Option<OwnerCheck>,
+    /// The last result of [`Container::find_rollback_time`].
+    pub(crate) last_rollback: Arc<Mutex<Option<Versioned<Duration>>>>,
 }
 
 impl FileSystem {
@@ -55,6 +59,7 @@ impl FileSystem {
             in_flight_budget: WriteBudget::new(limits.write_bytes.max(BLOCK_COST_MAX)),
             open_files: Arc::default(),
             owner_check: None,
+            last_rollback: Arc::default(),
         }
     }
 

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use crate::error::reject_argument;
 use crate::format::{CHANGE_AKEY, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_dated_record};
 use crate::size::FileSize;
-use crate::times::{find_change_time, find_modification_time};
+use crate::times::find_modification_time;
 use crate::{FileError, FileSystem, ObservedNode, Result};
 
 /// The properties of a node.
@@ -97,7 +97,7 @@ impl FileSystem {
             NodeKind::Directory | NodeKind::SymbolicLink => None,
         };
         let modification_time = find_modification_time(&values[1..])?;
-        let change_time = find_change_time(values[0].as_ref(), &values[1..])?;
+        let change_time = self.load_change_time(values[0].as_ref(), &values[1..]).await?;
         let size = file_size.map_or(0, |size| size.byte_count);
         Ok((record.describe_node(node, size, modification_time, change_time), file_size))
     }

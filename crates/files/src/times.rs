@@ -40,9 +40,33 @@ impl Timestamp {
         UNIX_EPOCH + self.get_wall_time()
     }
 
-    /// Returns the wall time of `epoch`, at which this put or a later change was committed.
+    /// Returns the wall time of `epoch`, at which this put or an earlier one was committed.
+    ///
+    /// A long delay cannot be told from a step of the epochs. So the result ascends with `epoch`, but stays within
+    /// [`WALL_TIME_TOLERANCE`] of the put.
     pub(crate) fn convert_epoch(self, epoch: Epoch) -> SystemTime {
-        UNIX_EPOCH + (self.get_wall_time() + epoch.to_unix_time()).saturating_sub(self.put_time.to_unix_time())
+        let (delay, limit) =
+            (epoch.to_unix_time().saturating_sub(self.put_time.to_unix_time()), WALL_TIME_TOLERANCE / 2);
+        let delay = if delay <= limit { delay } else { 2 * limit - limit.mul_f64(limit.div_duration_f64(delay)) };
+        self.to_system_time() + delay
+    }
+}
+
+/// When a value was put, and whether it has stored the wall time, as it does since format 6.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct PutTime {
+    timestamp: Timestamp,
+    is_dated: bool,
+}
+
+impl PutTime {
+    /// Like [`Timestamp::convert_epoch`]. The values of earlier formats keep the times that their epochs gave them.
+    fn convert_epoch(self, epoch: Epoch) -> SystemTime {
+        let Timestamp { put_time, .. } = self.timestamp;
+        match self.is_dated {
+            true => self.timestamp.convert_epoch(epoch),
+            false => self.timestamp.to_system_time() + epoch.to_unix_time() - put_time.to_unix_time(),
+        }
     }
 }
 
@@ -50,6 +74,29 @@ impl FileSystem {
     /// Returns the time that a change would store now. It sends no request.
     pub fn get_current_time(&self) -> SystemTime {
         self.create_timestamp(Timestamp::default()).to_system_time()
+    }
+
+    /// Like [`find_change_time`], but a rollback counts with the time that it has stored.
+    pub(crate) async fn load_change_time(
+        &self,
+        record: Option<&Versioned<Bytes>>,
+        time_values: &[Option<Versioned<Bytes>>],
+    ) -> Result<SystemTime> {
+        let (last_put, epoch) = find_last_change(record, time_values)?;
+        let is_put_accurate =
+            epoch.to_unix_time().abs_diff(last_put.timestamp.get_wall_time()) <= WALL_TIME_TOLERANCE / 2;
+        if is_put_accurate || epoch == Epoch::ZERO {
+            return find_change_time(record, time_values);
+        }
+        if self.last_rollback.lock().as_ref().is_none_or(|rollback| rollback.epoch < epoch) {
+            let rollback = self.get_container().find_rollback_time(&self.get_position()).await?;
+            *self.last_rollback.lock() = rollback;
+        }
+        // A rollback rewrites every value, so it is the last change unless a value has a higher epoch.
+        match self.last_rollback.lock().as_ref().filter(|rollback| rollback.epoch >= epoch) {
+            Some(rollback) => Ok(Timestamp::new(rollback.epoch, rollback.value, last_put.timestamp).to_system_time()),
+            None => find_change_time(record, time_values),
+        }
     }
 
     fn create_timestamp(&self, previous: Timestamp) -> Timestamp {
@@ -79,7 +126,7 @@ impl Transaction<'_> {
         stored: Option<&Versioned<Bytes>>,
         start_epoch: Epoch,
     ) -> Result<bool> {
-        let (previous_time, _) = stored.map(decode_time).transpose()?.unwrap_or_default();
+        let previous_time = stored.map(decode_time).transpose()?.unwrap_or_default().0.timestamp;
         if stored.is_some_and(|stored| stored.epoch.min(previous_time.put_time) > start_epoch) {
             return Ok(false);
         }
@@ -100,43 +147,51 @@ impl Transaction<'_> {
 
 /// Returns the time that follows from the values of a node's time key and change keys.
 pub(crate) fn find_modification_time(values: &[Option<Versioned<Bytes>>]) -> Result<SystemTime> {
-    let (mut last_commit, mut last_put) = ((Epoch::ZERO, (Timestamp::default(), None)), Timestamp::default());
+    let (mut last_commit, mut last_put) = ((Epoch::ZERO, (PutTime::default(), None)), PutTime::default());
     for stored in values.iter().flatten() {
         let time = decode_time(stored)?;
         // After a rollback the epochs are equal, and the put times decide.
         (last_commit, last_put) = (last_commit.max((stored.epoch, time)), last_put.max(time.0));
     }
-    let (epoch, (timestamp, explicit_time)) = last_commit;
+    let (epoch, (put, explicit_time)) = last_commit;
+    let last_put_time = last_put.timestamp.put_time;
     // A commit that a later put has overtaken must still advance the time.
-    let epoch = if timestamp.put_time < last_put.put_time { epoch.max(last_put.put_time) } else { last_put.put_time };
+    let epoch = if put.timestamp.put_time < last_put_time { epoch.max(last_put_time) } else { last_put_time };
     Ok(explicit_time.unwrap_or(last_put.convert_epoch(epoch)))
 }
 
 /// Returns the time of the last commit of a node's `record` or `time_values`.
-pub(crate) fn find_change_time(
+fn find_change_time(record: Option<&Versioned<Bytes>>, time_values: &[Option<Versioned<Bytes>>]) -> Result<SystemTime> {
+    find_last_change(record, time_values).map(|(last_put, epoch)| last_put.convert_epoch(epoch))
+}
+
+/// Returns the last put and the highest epoch among a node's `record` and `time_values`.
+fn find_last_change(
     record: Option<&Versioned<Bytes>>,
     time_values: &[Option<Versioned<Bytes>>],
-) -> Result<SystemTime> {
+) -> Result<(PutTime, Epoch)> {
     let dated_record = record.map(|stored| decode_dated_record(&stored.value)).transpose()?;
-    let mut last_put = dated_record.unwrap_or_default().1;
+    let timestamp = dated_record.unwrap_or_default().1;
+    let mut last_put = PutTime { timestamp, is_dated: timestamp != Timestamp::default() };
     let mut last_epoch = record.map_or(Epoch::ZERO, |stored| stored.epoch);
     for stored in time_values.iter().flatten() {
         (last_put, last_epoch) = (last_put.max(decode_time(stored)?.0), last_epoch.max(stored.epoch));
     }
-    Ok(last_put.convert_epoch(last_epoch))
+    Ok((last_put, last_epoch))
 }
 
 /// Returns the timestamp of the put, and the time that it has set.
-fn decode_time(stored: &Versioned<Bytes>) -> Result<(Timestamp, ModificationTime)> {
+fn decode_time(stored: &Versioned<Bytes>) -> Result<(PutTime, ModificationTime)> {
+    let convert_undated = |put_time| PutTime { timestamp: Timestamp::from_epoch(put_time), is_dated: false };
     // Up to format 4, a change key had an empty value.
     if stored.value == encode_value(&()) {
-        return Ok((Timestamp::from_epoch(stored.epoch), None));
+        return Ok((convert_undated(stored.epoch), None));
     }
     Ok(match decode_value(&stored.value)? {
-        StoredTime::ValueEpoch => (Timestamp::from_epoch(stored.epoch), None),
-        StoredTime::Explicit(time) => (Timestamp::from_epoch(stored.epoch), Some(time)),
-        StoredTime::Timestamped { put_time, explicit_time } => (Timestamp::from_epoch(put_time), explicit_time),
-        StoredTime::Dated { timestamp, explicit_time } => (timestamp, explicit_time),
+        StoredTime::ValueEpoch => (convert_undated(stored.epoch), None),
+        StoredTime::Explicit(time) => (convert_undated(stored.epoch), Some(time)),
+        StoredTime::Timestamped { put_time, explicit_time } => (convert_undated(put_time), explicit_time),
+        StoredTime::Dated { timestamp, explicit_time } => (PutTime { timestamp, is_dated: true }, explicit_time),
     })
 }
 
@@ -177,20 +232,25 @@ mod tests {
         Some(Versioned { epoch, value: encode_value(&time).into() })
     }
 
-    /// An expected failure: see docs/known-issues.md. The epochs move an hour ahead between a put and a rollback at 30 s.
+    /// The epochs move an hour ahead between a put and a rollback at 30 s.
     #[test]
-    #[should_panic(expected = "ahead of the wall clocks")]
     fn change_time_of_a_rollback_follows_the_wall_clocks() {
         let time = find_change_time(None, &[build_dated_value(20, 3630)]).unwrap();
         assert!(time <= UNIX_EPOCH + Duration::from_secs(30), "{time:?} is ahead of the wall clocks");
     }
 
-    /// An expected failure: see docs/known-issues.md. The epochs move an hour ahead between a put and its commit at 30 s.
+    /// The epochs move an hour ahead between a put and its commit at 30 s.
     #[test]
-    #[should_panic(expected = "ahead of the wall clocks")]
     fn time_of_an_overtaken_commit_follows_the_wall_clocks() {
         let time = find_modification_time(&[build_dated_value(20, 21), build_dated_value(10, 3630)]).unwrap();
         assert!(time <= UNIX_EPOCH + Duration::from_secs(30), "{time:?} is ahead of the wall clocks");
+    }
+
+    #[test]
+    fn each_later_overtaken_commit_advances_the_time() {
+        let find_time = |seconds| find_modification_time(&[build_dated_value(20, 21), build_dated_value(10, seconds)]);
+        let times = [20, 22, 23, 3630, 3631].map(|seconds| find_time(seconds).unwrap());
+        assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
     }
 
     #[test]

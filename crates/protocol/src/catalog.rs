@@ -2,6 +2,7 @@
 
 mod container_map;
 mod snapshot_kind;
+mod snapshot_times;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -72,6 +73,7 @@ impl RetentionPressure {
 
 /// A named, pinned epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "snapshot_times::EncodedSnapshot", into = "snapshot_times::EncodedSnapshot")]
 pub struct Snapshot {
     /// Unique in its container.
     pub name: String,
@@ -79,6 +81,8 @@ pub struct Snapshot {
     pub epoch: Epoch,
     /// The pool time, which counts from 1970, after which the snapshot is deleted.
     pub expiry_time: Option<Duration>,
+    /// The median of the servers' wall clocks at its creation, since 1970. `None` before disk format 6.
+    pub creation_time_seconds: Option<u64>,
 }
 
 /// The epochs of a container that must stay readable.

@@ -63,10 +63,14 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             print_line(snapshot.epoch)
         }
         Command::List { container } => {
-            let snapshots = context.open_container(&container).await?.list_snapshots().await?;
+            let container = context.open_container(&container).await?;
+            let (snapshots, session) = (container.list_snapshots().await?, container.get_pool().get_session());
+            let (pool_time, wall_time) = (session.get_clock().to_unix_time(), session.get_wall_time());
             let rows = snapshots.into_iter().map(|snapshot| {
-                let expiry = snapshot.expiry_time.map_or("never".to_owned(), format_unix_time);
-                [snapshot.name, snapshot.epoch.to_string(), format_unix_time(snapshot.epoch.to_unix_time()), expiry]
+                let expiry = snapshot.expiry_time.map(|time| time.saturating_add(wall_time).saturating_sub(pool_time));
+                let expiry = expiry.map_or("never".to_owned(), format_unix_time);
+                let creation_time = format_unix_time(snapshot.get_creation_time());
+                [snapshot.name, snapshot.epoch.to_string(), creation_time, expiry]
             });
             print_table(["NAME", "EPOCH", "TIME", "EXPIRES"], rows.collect())
         }

@@ -73,7 +73,7 @@ async fn ids_epochs_and_names_do_not_cross_containers() {
 
     let container = reader.open_container("storm").await.unwrap();
     for epoch in [Epoch::from_unix_time(get_unix_time() + LIFETIME), Epoch::MAX] {
-        let source = Snapshot { name: String::new(), epoch, expiry_time: None };
+        let source = Snapshot::new(String::new(), epoch, None);
         for result in [
             container.copy_snapshot(&source, "analysis", Some(LIFETIME)).await,
             container.hold_lease(LeaseKey { id: 1, secret: 1 }, epoch, LIFETIME).await,
@@ -82,7 +82,7 @@ async fn ids_epochs_and_names_do_not_cross_containers() {
             assert!(matches!(result, Err(epochstore_client::Error::EpochInFuture { .. })), "{result:?}");
         }
     }
-    let unclosed = Snapshot { name: String::new(), epoch: Epoch::from_unix_time(get_unix_time()), expiry_time: None };
+    let unclosed = Snapshot::new(String::new(), Epoch::from_unix_time(get_unix_time()), None);
     reader.get_session().call_group(GroupId(1), GroupRequest::Close(unclosed.epoch)).await.unwrap();
     container.copy_snapshot(&unclosed, "analysis", Some(LIFETIME)).await.unwrap();
     let reply = reader.get_session().call_group(GroupId(2), GroupRequest::GetLastEpoch).await.unwrap();
@@ -209,11 +209,27 @@ async fn reader_does_not_move_times_of_another_container() {
     let root = files.get_metadata(Node::ROOT).await.unwrap();
     let created = create_directory(b"after").await;
     assert_eq!(files.get_metadata(created.node).await.unwrap(), created);
+    let snapshot = other.create_snapshot("files").await.unwrap();
+    // The change time of the rollback must not be that of an earlier put.
+    let session = administrator.get_session();
+    let time_min = created.change_time + Duration::from_millis(1500);
+    tokio::time::sleep(time_min.duration_since(UNIX_EPOCH + session.get_wall_time()).unwrap_or_default()).await;
+    other.roll_back("files").await.unwrap();
+    let restored = files.get_metadata(created.node).await.unwrap();
+    assert_eq!(restored.modification_time, created.modification_time);
+    assert!(restored.change_time > time_min - Duration::from_millis(400), "{restored:?} is before {time_min:?}");
     let run = Run::new(other);
     let info = run.begin_checkpoint(1, CheckpointSelector::Latest).await.unwrap().commit().await.unwrap();
     let begin_time = UNIX_EPOCH + run.load_begin_time(&info).await.unwrap().unwrap();
     let expected = UNIX_EPOCH + start_time - MARGIN..UNIX_EPOCH + get_unix_time() + MARGIN;
-    let times = [root.change_time, created.modification_time, created.change_time, begin_time];
+    let times = [
+        root.change_time,
+        created.modification_time,
+        created.change_time,
+        begin_time,
+        restored.change_time,
+        UNIX_EPOCH + snapshot.get_creation_time(),
+    ];
     assert!(times.iter().all(|time| expected.contains(time)), "{times:?} are not all in {expected:?}");
 }
 

@@ -43,7 +43,9 @@ impl Leader {
     }
 
     pub(super) async fn commit_on_quorum(&self, operation: Operation) -> Result<(LogId, PoolReply)> {
-        self.commit_command(Command { time: self.get_rebased_time().await?, operation }).await
+        let time = self.get_rebased_time().await?;
+        let operation = operation.attach_wall_time(self.clock.estimate_wall_time().unwrap_or(time));
+        self.commit_command(Command { time, operation }).await
     }
 
     async fn commit_command(&self, command: Command) -> Result<(LogId, PoolReply)> {

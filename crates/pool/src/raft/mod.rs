@@ -85,22 +85,41 @@ pub(crate) enum Operation {
     ChangeServers(ServerChange),
     /// `RecoverState` with these arguments, or else `ForgetLogPositions`. Unlike those, it deletes all commit candidates.
     AcceptLoss(Option<(Option<StoredCatalog>, Reconstruction)>),
+    /// `ExecuteAs` or `ExecuteAttempt`, with the median of the servers' wall clocks.
+    ExecuteDated {
+        caller: Caller,
+        request: PoolRequest,
+        attempt: Option<UpdateAttempt>,
+        wall_time_seconds: u64,
+    },
 }
 
 impl Operation {
+    /// Returns the operation that also records `wall_time`, if it executes a caller's request.
+    pub fn attach_wall_time(self, wall_time: Duration) -> Self {
+        let (caller, request, attempt) = match self {
+            Self::ExecuteAs(caller, request) => (caller, request, None),
+            Self::ExecuteAttempt(caller, request, attempt) => (caller, request, Some(attempt)),
+            other => return other,
+        };
+        Self::ExecuteDated { caller, request, attempt, wall_time_seconds: wall_time.as_secs() }
+    }
+
     /// Returns whether its loss would undo an acknowledged change. Other operations are repeated, or their effects expire.
     pub fn has_lasting_effect(&self) -> bool {
         match self {
-            Self::ExecuteAs(_, request) | Self::ExecuteAttempt(_, request, _) => !matches!(
-                request,
-                PoolRequest::BeginSnapshot { .. }
-                    | PoolRequest::HoldLease { .. }
-                    | PoolRequest::ReleaseLease { .. }
-                    | PoolRequest::AdvanceHorizon { .. }
-                    | PoolRequest::ReportUsage(_)
-                    | PoolRequest::PublishUsage(_)
-                    | PoolRequest::ReportLogPositions(_)
-            ),
+            Self::ExecuteAs(_, request) | Self::ExecuteAttempt(_, request, _) | Self::ExecuteDated { request, .. } => {
+                !matches!(
+                    request,
+                    PoolRequest::BeginSnapshot { .. }
+                        | PoolRequest::HoldLease { .. }
+                        | PoolRequest::ReleaseLease { .. }
+                        | PoolRequest::AdvanceHorizon { .. }
+                        | PoolRequest::ReportUsage(_)
+                        | PoolRequest::PublishUsage(_)
+                        | PoolRequest::ReportLogPositions(_)
+                )
+            }
             operation => {
                 matches!(operation, Self::ExcludeUnused(_) | Self::ChangeServers(ServerChange::Replace { .. }))
             }

@@ -82,9 +82,9 @@ impl ServiceState {
     /// Like `apply_command`, and writes the audit record.
     fn apply_committed_command(&mut self, log_id: LogId, command: Command) -> Result<PoolReply> {
         let record = match &command.operation {
-            Operation::ExecuteAs(caller, request) | Operation::ExecuteAttempt(caller, request, _) => {
-                self.pool.prepare_audit_record(*caller, request)
-            }
+            Operation::ExecuteAs(caller, request)
+            | Operation::ExecuteAttempt(caller, request, _)
+            | Operation::ExecuteDated { caller, request, .. } => self.pool.prepare_audit_record(*caller, request),
             _ => None,
         };
         let time = command.time;
@@ -129,6 +129,11 @@ impl ServiceState {
             Operation::ExecuteAttempt(caller, request, attempt) => {
                 let admission = self.attempts.begin_attempt(attempt);
                 result = admission.and_then(|()| self.pool.execute_request_as(time, Some(caller), &request));
+            }
+            Operation::ExecuteDated { caller, request, attempt, wall_time_seconds } => {
+                let admission = attempt.map_or(Ok(()), |attempt| self.attempts.begin_attempt(attempt));
+                result = admission
+                    .and_then(|()| self.pool.execute_dated_request((time, wall_time_seconds), caller, &request));
             }
             Operation::ExpirePins => self.pool.expire_pins(time),
             Operation::RebaseClock | Operation::BeginBranch(_) => {}

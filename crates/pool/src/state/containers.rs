@@ -43,6 +43,9 @@ pub(super) struct ContainerTable {
     catalog: VersionedCatalog,
     /// Has an entry only while a container has provisional pins.
     freezes: BTreeMap<ContainerId, HorizonFreeze>,
+    /// The wall time of the request in progress, if its log entry has one.
+    #[serde(skip)]
+    pub(super) request_time_seconds: Option<u64>,
 }
 
 impl ContainerTable {
@@ -198,6 +201,7 @@ impl ContainerTable {
             return Err(Error::EpochReclaimed { epoch: snapshot.epoch, horizon: record.retention.horizon });
         }
         admission?;
+        let snapshot = Snapshot { creation_time_seconds: self.request_time_seconds, ..snapshot };
         record.snapshots.push(Arc::new(snapshot.clone()));
         self.catalog.put_record(record);
         Ok(snapshot)

@@ -175,6 +175,19 @@ impl PoolState {
         result
     }
 
+    /// Like [`Self::execute_request_as`]. A snapshot that the request creates gets `wall_time_seconds`.
+    pub(crate) fn execute_dated_request(
+        &mut self,
+        (now, wall_time_seconds): (Duration, u64),
+        caller: Caller,
+        request: &PoolRequest,
+    ) -> Result<PoolReply> {
+        self.containers.request_time_seconds = Some(wall_time_seconds);
+        let result = self.execute_request_as(now, Some(caller), request);
+        self.containers.request_time_seconds = None;
+        result
+    }
+
     pub(crate) fn begin_branch(&mut self, id: BranchId) {
         let map_version = self.get_map().map(|map| map.version).unwrap_or_default();
         self.containers.get_catalog_mut().begin_branch(id, map_version);
@@ -352,15 +365,13 @@ impl PoolState {
                 return self.containers.begin_snapshot(now, caller, *token, *container).map(PoolReply::Horizon);
             }
             PoolRequest::RecordSnapshot { token, container, name, epoch, lifetime } => {
-                let snapshot =
-                    Snapshot { name: name.clone(), epoch: *epoch, expiry_time: lifetime.map(compute_expiry) };
+                let snapshot = Snapshot::new(name.clone(), *epoch, lifetime.map(compute_expiry));
                 let result = self.record_user_snapshot(caller, *container, snapshot);
                 self.containers.release_provisional_pin(*container, *token);
                 return result.map(PoolReply::Snapshot);
             }
             &PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime } => {
-                let snapshot =
-                    Snapshot { name: marker.format_name(id), epoch, expiry_time: lifetime.map(compute_expiry) };
+                let snapshot = Snapshot::new(marker.format_name(id), epoch, lifetime.map(compute_expiry));
                 let result = self.record_run_marker(sender, container, snapshot);
                 self.containers.release_provisional_pin(container, token);
                 return result.map(PoolReply::Snapshot);

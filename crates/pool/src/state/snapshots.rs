@@ -72,7 +72,7 @@ impl PoolState {
             return Ok(existing.clone());
         }
         let epoch = minimum_epoch.max(self.get_versioned_catalog().get_record(container)?.retention.horizon);
-        self.record_run_marker(caller, container, Snapshot { name, epoch, expiry_time: None })
+        self.record_run_marker(caller, container, Snapshot::new(name, epoch, None))
     }
 
     /// One log entry decides between a commit and the deletion of its candidate.
@@ -91,7 +91,7 @@ impl PoolState {
             let error = Error::NotFound(format!("snapshot {candidate_name:?} was deleted during its commit"));
             return find_marker(&name).cloned().ok_or(error);
         }
-        let checkpoint = self.record_run_marker(caller, container, Snapshot { name, epoch, expiry_time: None })?;
+        let checkpoint = self.record_run_marker(caller, container, Snapshot::new(name, epoch, None))?;
         self.delete_snapshot(None, container, &candidate_name, false)?;
         Ok(checkpoint)
     }
@@ -138,8 +138,7 @@ impl PoolState {
                 id.step, id.serial
             )));
         };
-        let build_marker =
-            |marker: RunMarker| Some(Snapshot { name: marker.format_name(id), epoch, expiry_time: None });
+        let build_marker = |marker: RunMarker| Some(Snapshot::new(marker.format_name(id), epoch, None));
         let mut snapshots = self.get_versioned_catalog().get_record(container)?.snapshots.iter();
         let has_reader = snapshots.any(|other| other.get_leased_epochs().is_some_and(|epochs| epochs.contains(&epoch)));
         match change {
@@ -183,7 +182,7 @@ impl PoolState {
             return self.containers.renew_snapshot(container, &name, expiry_time);
         }
         let owner = Owner { caller, lease_secret: Some(key.secret) };
-        self.add_snapshot(owner, container, Snapshot { name, epoch, expiry_time: Some(expiry_time) })
+        self.add_snapshot(owner, container, Snapshot::new(name, epoch, Some(expiry_time)))
     }
 
     pub(super) fn release_lease(&mut self, container: ContainerId, key: LeaseKey) -> Result<()> {

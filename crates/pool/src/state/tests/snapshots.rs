@@ -185,9 +185,8 @@ fn a_commit_survives_a_pause_before_and_after_its_candidate() {
             .execute_request(NOW, &PoolRequest::AdvanceHorizon { container: CONTAINER, limit, is_urgent: true })
             .unwrap();
     };
-    let make_reply = |marker: RunMarker| {
-        Ok(PoolReply::Snapshot(Snapshot { name: marker.format_name(ID), epoch: Epoch(10), expiry_time: None }))
-    };
+    let make_reply =
+        |marker: RunMarker| Ok(PoolReply::Snapshot(Snapshot::new(marker.format_name(ID), Epoch(10), None)));
     pause_until(&mut state, Epoch(10));
     // The second token of each pair is that of a retry whose result has been evicted.
     for token in [1, 2] {
