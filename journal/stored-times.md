@@ -17,7 +17,15 @@ A checkpoint stores it in a value that its beginning already wrote. A file store
 Two clients' estimates differ by a network delay, so an output could seem older than the input that it was made from. The pool time has that
 order, so it is stored instead while it is within 1 s of the wall time.
 
+## Times that no put stores
+
+| time | source | rejected |
+|---|---|---|
+| a snapshot's | The pool service's leader logs the wall time with each request. A third variant of the encoded expiry time holds it, so old records decode unchanged. | A table beside the catalog, which every delta, edit and recovery would have to carry. |
+| a rollback's change time | The rollback of a container with files puts one value with the wall time. A `stat` reads it only if the node's last epoch is over 0.5 s from the wall time of its last put, and caches it. | The minimum with the current time, which changes at every `stat`. |
+| a directory's after an overtaken commit | The last put's time plus a function of the epochs since, which ascends strictly and stays below 1 s. | A plain limit, under which a second late commit would leave the time unchanged. A wall time in every index entry. |
+
 ## Limits
 
-A change that stores no time is dated by the epochs since the node's last put: a rollback's change time, and a directory's commit that another has overtaken.
-`snapshot list` shows the pool time of each snapshot's epoch.
+Values and snapshots of earlier formats keep the times of their epochs. A rollback that finds no space for its value leaves each change time
+within 1 s of the node's last put. While the epochs are ahead of the wall clocks, a `stat` takes one more read.
