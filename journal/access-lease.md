@@ -32,11 +32,26 @@ A request costs one reading of the clock. A refusal is `Unavailable`, which clie
 The first design stopped the whole pool 20 s after three voters failed, although reads and writes had never needed them: on 20 servers, 0 of 64
 objects were usable (`pool_service_outage_stops_reads`). Now a voter whose lease is 5 s old, and any server at 15 s, pings all servers. If over half
 answer with its own version of the credentials, its lease starts at the first ping. A revocation waits until half of the servers have stored it, so
-every later poll meets one of them, and then for 21 s more. Both sides count the servers of their own map that are not excluded. The sets therefore
-need not intersect if an administrator adds or excludes servers while most are cut off and running.
+every later poll meets one of them, and then for 21 s more.
 
 With 200 server processes on 3 cores, no lease expired after three and then all five voters were killed, and 61 and 59 of 64 objects took writes.
 Without the pool service no group can fail over.
+
+## Changes of the polled servers
+
+At first both sides counted the servers of their own map. With 6 of 11 cut off and one server added, 6 of 12 confirmed a revocation, while the
+other six still had a majority of their 11 (`revocation_misses_former_majority`).
+
+| option | why not |
+|---|---|
+| Count excluded servers too, and require half of every prefix of the server table | No revocation succeeds once half of the first hardware is retired. |
+| Refuse `extend` and `exclude` unless half of the servers answer | The partition can begin between the check and the commit, and a pool that has lost most servers could not replace them. |
+| The pool service keeps each earlier set until it has expired | Chosen. |
+
+A poll does not count a server with a later map. So a set has expired once half of its members have a map without it, which the leader
+learns by pings before it answers the command, and every 5 s after that. A revocation's reply lists the remaining sets, and it waits for half of each.
+A set whose majority was destroyed never expires, because that is indistinguishable from a partition. Revocations then need `--stopped`.
+The model in `former_sets.rs` checks 15,000 random changes.
 
 ## Cost
 

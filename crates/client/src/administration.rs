@@ -1,6 +1,6 @@
 //! Changes to a pool's servers, quotas and credentials. All need an administrator credential.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use epochstore_placement::{Placement, choose_group_count};
 use epochstore_protocol::timeouts::REVOCATION_TIMEOUT;
 use epochstore_protocol::{
     ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role, SERVER_COUNT_MAX,
-    SERVER_COUNT_MIN, ServerId, ServerState,
+    SERVER_COUNT_MIN, ServerId,
 };
 use epochstore_transport::{Connector, Credential, Payload, PoolFile, ReplyFuture};
 use futures::StreamExt;
@@ -147,40 +147,47 @@ impl Pool {
     /// Returns once no server serves a credential. That takes 21 s if any server of the pool does not answer, and fails
     /// with `OutcomeUnknown` if most do not.
     pub async fn revoke_credential(&self, credential: CredentialId) -> Result<()> {
-        self.update_service(PoolRequest::RevokeCredential(credential)).await?;
-        let make_error = |cause: String| {
-            Error::OutcomeUnknown(format!(
-                "the revocation is recorded, but servers that are cut off may still accept credential {credential}: \
-                 {cause}; repeat the revocation once they answer"
-            ))
+        self.revoke_credential_without(credential, &[]).await
+    }
+
+    /// Like [`Self::revoke_credential`], but `stopped_servers` need not answer. The caller guarantees that they do not run.
+    pub async fn revoke_credential_without(
+        &self,
+        credential: CredentialId,
+        stopped_servers: &[ServerId],
+    ) -> Result<()> {
+        let (map, poll_sets) = match self.get_session().call_pool(PoolRequest::RevokeCredential(credential)).await? {
+            PoolReply::PollSets(map, poll_sets) => (map, poll_sets),
+            other => return Err(reject_reply(other)),
         };
         let is_own_credential = credential == self.get_session().get_credential().claims.id;
         let proves_revocation = |error: &Error| is_own_credential && matches!(error, Error::PermissionDenied(_));
-        let placement = match self.fetch_current_placement().await {
-            Err(error) if proves_revocation(&error) => self.get_session().get_placement(),
-            result => result.map_err(|error| make_error(error.to_string()))?,
-        };
         let connector = &Connector::new(self.get_session().get_credential().clone());
-        let servers = &placement.get_map().servers;
-        let is_counted = |index: usize| servers[index].state != ServerState::Excluded;
-        // A server that is down or excluded can still run and hold data.
-        let mut confirmations = FuturesUnordered::from_iter((0..servers.len()).map(|index| async move {
-            while store_catalog(connector, &servers[index].address)
-                .await
-                .is_err_and(|error| !proves_revocation(&error.into()))
-            {
+        // A server that is down or excluded can still run and hold data. One that starts later gets the revocation first.
+        let servers =
+            map.iter_servers().filter(|(server, entry)| entry.has_started() && !stopped_servers.contains(server));
+        let servers = Vec::from_iter(servers);
+        let mut pending_servers = BTreeSet::from_iter(servers.iter().map(|(server, _)| *server));
+        let mut confirmations = FuturesUnordered::from_iter(servers.into_iter().map(|(server, entry)| async move {
+            while store_catalog(connector, &entry.address).await.is_err_and(|error| !proves_revocation(&error.into())) {
                 tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
             }
-            index
+            server
         }));
         // A majority without the revocation would renew its own access leases.
-        let server_count = (0..servers.len()).filter(|&index| is_counted(index)).count();
-        let mut pending_count = server_count;
-        while 2 * pending_count > server_count {
-            let Ok(Some(index)) = tokio::time::timeout(REVOCATION_TIMEOUT, confirmations.next()).await else {
-                return Err(make_error(format!("{pending_count} of {server_count} servers have not confirmed it")));
+        while let Some(set) = poll_sets.iter().find(|set| set.has_majority(|server| pending_servers.contains(&server)))
+        {
+            let Ok(Some(server)) = tokio::time::timeout(REVOCATION_TIMEOUT, confirmations.next()).await else {
+                let silent_servers = Vec::from_iter(set.0.intersection(&pending_servers).map(|server| server.0));
+                return Err(Error::OutcomeUnknown(format!(
+                    "the revocation is recorded, but servers that are cut off may still accept credential {credential}: \
+                     {} of {} servers have not confirmed it; repeat the revocation once servers {silent_servers:?} \
+                     answer, or name those that do not run with `credential revoke --stopped`",
+                    silent_servers.len(),
+                    set.0.len()
+                )));
             };
-            pending_count -= usize::from(is_counted(index));
+            pending_servers.remove(&server);
         }
         // After this timeout, a server without the revocation has no access lease.
         let _ = tokio::time::timeout(REVOCATION_TIMEOUT, confirmations.count()).await;

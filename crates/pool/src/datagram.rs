@@ -3,14 +3,14 @@
 //! Every datagram carries its sender's versions, leader hint, time floor and delay samples, so the probes repair
 //! whatever the announcements miss.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ClockReading, Incarnation, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold, encode,
-    get_monotonic_time,
+    ClockReading, Incarnation, MapVersion, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold,
+    encode, get_monotonic_time,
 };
 use epochstore_transport::resolve_address;
 use futures::FutureExt;
@@ -78,8 +78,15 @@ pub(crate) struct DatagramSocket {
 struct ProbeState {
     creation_time: Duration,
     acknowledgment_count: watch::Sender<u32>,
-    /// The senders of acknowledgments that had the same revocations as this server.
-    matching_senders: HashSet<String>,
+    /// By the sender's address.
+    answers: HashMap<String, ProbeAnswer>,
+}
+
+/// The state of a registered server at its last acknowledgment of a probe.
+#[derive(Clone, Copy)]
+pub(crate) struct ProbeAnswer {
+    pub map_version: MapVersion,
+    pub has_same_revocations: bool,
 }
 
 impl DatagramSocket {
@@ -106,11 +113,8 @@ impl<'a> Probe<'a> {
     pub fn new(node: &'a Arc<Node>) -> Self {
         let (sender, acknowledgment_count) = watch::channel(0);
         let nonce = rand::random();
-        let state = ProbeState {
-            creation_time: get_monotonic_time(),
-            acknowledgment_count: sender,
-            matching_senders: HashSet::new(),
-        };
+        let state =
+            ProbeState { creation_time: get_monotonic_time(), acknowledgment_count: sender, answers: HashMap::new() };
         node.socket.probes.lock().insert(nonce, state);
         Self { node, nonce, acknowledgment_count }
     }
@@ -127,8 +131,8 @@ impl<'a> Probe<'a> {
         *self.acknowledgment_count.borrow()
     }
 
-    pub fn has_same_revocations(&self, address: &str) -> bool {
-        self.node.socket.probes.lock().get(&self.nonce).is_some_and(|state| state.matching_senders.contains(address))
+    pub fn get_answer(&self, address: &str) -> Option<ProbeAnswer> {
+        self.node.socket.probes.lock().get(&self.nonce)?.answers.get(address).copied()
     }
 
     pub async fn wait_for_acknowledgment(&self) {
@@ -240,8 +244,11 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::Acknowledgment { nonce, origin: Some(origin), .. } => send_acknowledgment(origin, nonce, None),
         Body::Acknowledgment { nonce, origin: None, grant } => {
             if let Some(probe) = node.socket.probes.lock().get_mut(&nonce) {
-                if grant.is_some_and(|grant| access_lease::handle_grant(node, probe.creation_time, grant)) {
-                    probe.matching_senders.insert(sender.clone());
+                if let Some(grant) = grant {
+                    let has_same_revocations = access_lease::handle_grant(node, probe.creation_time, grant);
+                    probe
+                        .answers
+                        .insert(sender.clone(), ProbeAnswer { map_version: versions.map, has_same_revocations });
                 }
                 probe.acknowledgment_count.send_modify(|count| *count = count.saturating_add(1));
             }

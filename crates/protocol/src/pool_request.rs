@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CatalogUsage, CatalogVersion, CheckpointId, Claims, ConfigurationId, ContainerId, ContainerOptions,
-    ContainerRecord, CredentialId, CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, Quota,
-    RunMarker, ServerId, ServerInstance, Snapshot, UsageReport,
+    ContainerRecord, CredentialId, CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, PollSet,
+    PoolMap, Quota, RunMarker, ServerId, ServerInstance, Snapshot, UsageReport,
 };
 
 /// Count of the pool service's voters. It serves while a majority of this count is alive.
@@ -188,7 +188,7 @@ pub enum PoolRequest {
     GetConfigurations(Vec<GroupId>),
     /// Answered by `Configurations`, with each group's recorded configuration after its swap was tried.
     SwapConfigurations(Vec<ConfigurationSwap>),
-    /// Answered by `Done`.
+    /// Answered by `PollSets`.
     RevokeCredential(CredentialId),
     /// Like `RecordSnapshot`, for a snapshot of the kind `Run`. It succeeds if that exists with the same epoch.
     RecordRunMarker {
@@ -399,4 +399,6 @@ pub enum PoolReply {
     LogPositions(Vec<(GroupId, u64)>),
     /// The times.
     Times(PoolTimes),
+    /// The current map, and every set of servers that can still renew access leases.
+    PollSets(Arc<PoolMap>, Vec<PollSet>),
 }

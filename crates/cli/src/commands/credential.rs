@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use epochstore_client::{CredentialId, Pool, PoolFile, SessionOptions};
-use epochstore_protocol::{CredentialListing, CredentialRecord, Role};
+use epochstore_protocol::{CredentialListing, CredentialRecord, Role, ServerId};
 
 use crate::context::Context;
 use crate::output::{format_unix_time, print_line, print_table};
@@ -31,6 +31,9 @@ pub enum Command {
         /// The id that `create` printed, or the credential's pool file
         #[arg(value_name = "ID|FILE")]
         credential: String,
+        /// Ids of servers that do not run, and so need not confirm the revocation
+        #[arg(long = "stopped", value_name = "ID,...", value_delimiter = ',')]
+        stopped_servers: Vec<u32>,
     },
 }
 
@@ -61,7 +64,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Create(arguments) => create_credential(context, arguments).await,
         Command::Register { file, label } => register_credential(context, &file, &label.unwrap_or_default()).await,
         Command::List => print_credentials(context).await,
-        Command::Revoke { credential } => {
+        Command::Revoke { credential, stopped_servers } => {
             let id = resolve_credential(context, &credential)?;
             let own_id = context.load_pool_file()?.credential.claims.id;
             ensure!(
@@ -70,7 +73,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             );
             let pool = context.connect_pool().await?;
             context.confirm_action(&format!("Revoke credential {id} permanently"))?;
-            Ok(pool.revoke_credential(id).await?)
+            Ok(pool.revoke_credential_without(id, &Vec::from_iter(stopped_servers.into_iter().map(ServerId))).await?)
         }
     }
 }

@@ -4,6 +4,7 @@
 //! acknowledgments of the failure detector's probes pass the lease on. Without the pool service, a poll starts one if most
 //! servers have the same revocations, because a revocation waits for half of them. See `journal/access-lease.md`.
 
+mod former_sets;
 #[cfg(test)]
 mod simulation;
 mod state;
@@ -12,13 +13,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::ACCESS_LEASE_DURATION;
-use epochstore_protocol::{CatalogVersion, Error, Result, ServerState, get_monotonic_time};
+use epochstore_protocol::{CatalogVersion, Error, PollSet, Result, get_monotonic_time};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::former_sets::FormerPollSets;
+use self::former_sets::is_poll_successful;
 pub(crate) use self::state::{AccessLease, LeaseGrant};
 use crate::datagram::Probe;
 use crate::forwarding::synchronize_catalog;
 use crate::node::Node;
+use crate::state::make_unformatted_error;
 use crate::view::ViewState;
 
 /// The delay after a renewal, which bounds the rate of failed ones.
@@ -94,19 +98,25 @@ pub(crate) async fn run_polls(node: Arc<Node>) -> Result<()> {
     }
 }
 
-/// Succeeds if over half of the servers that are not excluded answer with this server's revocations.
+/// Succeeds if over half of the servers that are not excluded answer with this server's revocations, and no later map.
 async fn poll_servers(node: &Arc<Node>) -> Result<()> {
-    let (map, probe) = (node.view.get_map(), Probe::new(node));
-    let entries = map.iter().flat_map(|map| &map.servers).filter(|entry| entry.state != ServerState::Excluded);
-    let mut pending_addresses = Vec::from_iter(entries.map(|entry| entry.address.clone()));
-    let server_count = pending_addresses.len();
-    pending_addresses.retain(|address| address != node.get_address());
+    let (map, probe) = (node.view.get_map().ok_or_else(make_unformatted_error)?, Probe::new(node));
+    let set = PollSet::from_map(&map);
+    let get_address = |server| map.get_server(server).map(|entry| entry.address.as_str());
+    let get_map_version = |server| match get_address(server)? {
+        address if address == node.get_address() => Some(node.view.get_versions().map),
+        address => {
+            probe.get_answer(address).filter(|answer| answer.has_same_revocations).map(|answer| answer.map_version)
+        }
+    };
     for _ in 0..POLL_ROUND_COUNT_MAX {
-        pending_addresses.iter().for_each(|address| probe.send_ping(address));
+        let pending = set.0.iter().filter(|&&server| get_map_version(server).is_none());
+        pending.filter_map(|&server| get_address(server)).for_each(|address| probe.send_ping(address));
         sleep(POLL_ROUND_DURATION).await;
-        pending_addresses.retain(|address| !probe.has_same_revocations(address));
-        if 2 * pending_addresses.len() < server_count {
+        if is_poll_successful(&set, map.version, get_map_version) {
             return Ok(());
+        } else if node.view.get_versions().map != map.version {
+            break;
         }
     }
     Err(Error::Unavailable("half of the servers have not confirmed the revocations".into()))

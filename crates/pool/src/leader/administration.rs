@@ -38,6 +38,9 @@ impl Leader {
         }
         // A change that timed out may still be in the log. This empty one is applied after it, and checks the caller.
         self.commit_on_quorum(Operation::ExecuteAs(caller, PoolRequest::Exclude(Vec::new()))).await?;
+        if self.machine.read_state(|state| state.former_poll_sets.is_none()) {
+            self.commit_on_quorum(Operation::TrackPollSets).await?;
+        }
         let replacement = match &request {
             PoolRequest::Extend(servers) => self.check_extension(servers.clone(), Vec::new()).await?,
             PoolRequest::Reintegrate(servers) => self.check_extension(Vec::new(), servers.clone()).await?,

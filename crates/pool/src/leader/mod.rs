@@ -6,6 +6,7 @@ mod extension;
 mod horizons;
 mod lifetimes;
 mod membership;
+mod poll_sets;
 mod redundancy;
 mod replication;
 mod speed;
@@ -117,6 +118,7 @@ impl Leader {
             self.maintain_voters(node),
             self.unmark_voters(node),
             self.track_unused_servers(node),
+            self.maintain_poll_sets(node),
             expire_pins
         );
     }
@@ -154,7 +156,10 @@ impl Leader {
     ) -> Result<PoolReply> {
         match request {
             PoolRequest::Extend(_) | PoolRequest::Drain(_) | PoolRequest::Exclude(_) | PoolRequest::Reintegrate(_) => {
-                self.change_servers(node, caller, request, attempt).await
+                let reply = self.change_servers(node, caller, request, attempt).await?;
+                // The administrator may stop servers next.
+                self.remove_expired_poll_sets(node).await;
+                Ok(reply)
             }
             PoolRequest::GetServiceStatus => {
                 let map = self.read_latest_map().await?;
@@ -206,6 +211,7 @@ impl Leader {
                         | PoolRequest::RecordRunMarker { lifetime: Some(_), .. }
                         | PoolRequest::HoldLease { .. }
                 );
+                let is_revocation = matches!(request, PoolRequest::RevokeCredential(_));
                 let operation = match attempt {
                     Some(attempt) => Operation::ExecuteAttempt(caller, request, attempt),
                     None => Operation::ExecuteAs(caller, request),
@@ -214,7 +220,7 @@ impl Leader {
                 if creates_pin {
                     self.pin_created.notify_one();
                 }
-                result
+                if is_revocation { result.and_then(|_| self.describe_poll_sets()) } else { result }
             }
         }
     }

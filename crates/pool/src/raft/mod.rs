@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PoolReply, PoolRequest, ServerId, UpdateAttempt};
+use epochstore_protocol::{Error, MapVersion, PoolReply, PoolRequest, ServerId, UpdateAttempt};
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,10 @@ pub(crate) enum Operation {
         attempt: Option<UpdateAttempt>,
         wall_time_seconds: u64,
     },
+    /// Later changes of the map record the former poll sets. No server polled before disk format 6.
+    TrackPollSets,
+    /// Removes the former poll sets with these keys.
+    RemovePollSets(Vec<MapVersion>),
 }
 
 impl Operation {

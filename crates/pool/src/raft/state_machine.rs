@@ -26,7 +26,9 @@ const FORMAT_3_HEADER: &[u8] = b"state3";
 /// Begins a snapshot in which the quotas follow the state.
 const FORMAT_4_HEADER: &[u8] = b"state4";
 /// Begins a snapshot in which the history, the origin and the attempts follow the quotas.
-const SNAPSHOT_HEADER: &[u8] = b"state5";
+const FORMAT_5_HEADER: &[u8] = b"state5";
+/// Begins a snapshot in which the former poll sets follow the attempts.
+const SNAPSHOT_HEADER: &[u8] = b"state6";
 
 /// The content of a snapshot.
 #[derive(Serialize, Deserialize)]
@@ -59,15 +61,20 @@ impl ServiceState {
 
     fn encode_snapshot(&self) -> Bytes {
         let parts = (self, self.pool.export_quotas(), self.pool.export_history(), self.origin, &self.attempts);
-        encode_into(&parts, SNAPSHOT_HEADER.to_vec()).into()
+        encode_into(&(parts, &self.pool.former_poll_sets), SNAPSHOT_HEADER.to_vec()).into()
     }
 
     fn decode_snapshot(bytes: &[u8]) -> Result<Self> {
-        if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
-            let (mut state, quotas, history, origin, attempts): (Self, _, _, _, _) = decode(bytes)?;
+        let combine_parts = |(mut state, quotas, history, origin, attempts): (Self, _, _, _, _), former_poll_sets| {
             state.pool.import_quotas(quotas);
             state.pool.import_history(history);
-            return Ok(Self { origin, attempts, ..state });
+            state.pool.former_poll_sets = former_poll_sets;
+            Self { origin, attempts, ..state }
+        };
+        if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
+            return decode(bytes).map(|(parts, former_poll_sets)| combine_parts(parts, former_poll_sets));
+        } else if let Some(bytes) = bytes.strip_prefix(FORMAT_5_HEADER) {
+            return decode(bytes).map(|parts| combine_parts(parts, None));
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_4_HEADER) {
             let (mut state, quotas): (Self, StoredQuotas) = decode(bytes)?;
             state.pool.import_quotas(quotas);
@@ -115,7 +122,8 @@ impl ServiceState {
         {
             self.pool.rebase_clock(previous_time, time);
         }
-        let previous_version = self.pool.get_map().map(|map| map.version);
+        let previous_map = self.pool.get_map().cloned();
+        let previous_version = previous_map.as_ref().map(|map| map.version);
         let mut result = Ok(PoolReply::Done);
         match operation {
             Operation::Execute(request) => result = self.pool.execute_request_as(time, None, &request),
@@ -148,6 +156,16 @@ impl ServiceState {
                 self.pool.delete_candidates();
             }
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
+            Operation::TrackPollSets => _ = self.pool.former_poll_sets.get_or_insert_default(),
+            Operation::RemovePollSets(keys) => {
+                self.pool.former_poll_sets.iter_mut().for_each(|sets| sets.remove_sets(&keys))
+            }
+        }
+        if let Some((previous_map, map)) = previous_map.zip(self.pool.get_map().cloned())
+            && previous_map.version != map.version
+            && let Some(sets) = &mut self.pool.former_poll_sets
+        {
+            sets.record_map_change(&previous_map, &map);
         }
         // Servers ignore a lower version, so they would never receive such a change.
         assert!(self.pool.get_map().map(|map| map.version) >= previous_version, "map versions must ascend");

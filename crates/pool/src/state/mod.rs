@@ -48,6 +48,8 @@ use servers::ServerTable;
 pub(crate) use servers::{ServerChange, is_another_slow_server_allowed};
 use tokens::{TokenKey, TokenTable};
 
+use crate::access_lease::FormerPollSets;
+
 /// The pool map, the catalog and the recorded group configurations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "EncodedState", into = "EncodedState")]
@@ -64,6 +66,8 @@ pub struct PoolState {
     usage_bounds: Cache<UsageBounds>,
     /// The highest committed log position that each group has reported. See [`StoredHistory`].
     log_positions: BTreeMap<GroupId, u64>,
+    /// `None` until `Operation::TrackPollSets`. Snapshots store it separately.
+    pub(crate) former_poll_sets: Option<FormerPollSets>,
 }
 
 /// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits. The last is unused.
@@ -129,6 +133,7 @@ impl PoolState {
             usages: UsageTable::new(),
             usage_bounds: Cache::default(),
             log_positions: BTreeMap::new(),
+            former_poll_sets: None,
         }
     }
 
@@ -253,6 +258,10 @@ impl PoolState {
     /// Returns the servers that are known to be drained or rebuilt.
     pub(crate) fn list_unused_servers(&self) -> BTreeSet<ServerId> {
         self.servers.as_ref().map(|servers| servers.unused_servers.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn copy_former_poll_sets(&self) -> FormerPollSets {
+        self.former_poll_sets.clone().unwrap_or_default()
     }
 
     pub(crate) fn build_assigned_map(&self) -> Option<PoolMap> {
