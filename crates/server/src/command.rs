@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use epochstore_protocol::{Error, Result};
 use epochstore_transport::raise_open_file_limit;
@@ -10,7 +11,11 @@ use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::config::{ServerConfig, parse_size};
+use crate::log_queue::LogQueue;
 use crate::process::run_server;
+
+/// How long an ending process waits for its standard error.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The flags of a server.
 #[derive(clap::Args)]
@@ -64,16 +69,38 @@ enum LogFormat {
     Json,
 }
 
-/// Installs the process's logger, and calls [`run_server`].
+/// Installs the process's logger, and runs a server. The caller then reports the result and exits.
+///
+/// A panic on any thread aborts the process: peers then treat it as a crash, rather than waiting for a task that no longer exists.
 pub fn run_server_command(arguments: ServerArguments) -> Result<()> {
     raise_open_file_limit();
     let registry = tracing_subscriber::registry().with(arguments.log_level.clone());
-    let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+    let queue = LogQueue::start(std::io::stderr());
+    let queue = queue.map_err(|error| Error::Io(format!("cannot start the log thread: {error}")))?;
+    let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(queue.clone());
     match arguments.log_format {
         LogFormat::Text => registry.with(layer).init(),
         LogFormat::Json => registry.with(layer.json().flatten_event(true)).init(),
     }
-    run_server(build_config(arguments)?)
+    let (report_panic, hook_queue) = (std::panic::take_hook(), queue.clone());
+    std::panic::set_hook(Box::new(move |info| {
+        prepare_exit(&hook_queue, || std::process::abort());
+        report_panic(info);
+        std::process::abort();
+    }));
+    let result = build_config(arguments).and_then(run_server);
+    let exit_status = i32::from(result.is_err());
+    prepare_exit(&queue, move || std::process::exit(exit_status));
+    result
+}
+
+/// Flushes `queue`, and calls `end_process` if that or the caller's last message blocks.
+fn prepare_exit(queue: &LogQueue, end_process: impl FnOnce() + Send + 'static) {
+    let _ = std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(EXIT_TIMEOUT);
+        end_process();
+    });
+    queue.flush_records(EXIT_TIMEOUT);
 }
 
 fn build_config(arguments: ServerArguments) -> Result<ServerConfig> {

@@ -18,6 +18,7 @@ mod holder;
 mod holder_reads;
 #[cfg(feature = "fault-injection")]
 mod injection;
+mod log_queue;
 mod memory_limit;
 mod metrics;
 mod process;
@@ -28,4 +29,3 @@ mod view;
 
 pub use command::{ServerArguments, run_server_command};
 pub use config::{DEFAULT_PORT, ServerConfig, TARGET_COUNT_MAX, parse_size};
-pub use process::run_server;

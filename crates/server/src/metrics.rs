@@ -76,9 +76,14 @@ fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMa
         service.get_data_plane().map_or(0, |plane| plane.corrupt_fragment_count.load(Ordering::Relaxed));
     let corruption =
         ("corrupt_fragments_total", "Fragments on this server that failed verification.", corrupt_count as f64);
+    let [dropped_count, dropped_audit_count] = crate::log_queue::get_dropped_counts().map(|count| count as f64);
+    let drops = [
+        ("dropped_log_records_total", "Ordinary log records that standard error did not accept.", dropped_count),
+        ("dropped_audit_records_total", "Audit records that standard error did not accept.", dropped_audit_count),
+    ];
     let table = SeriesTable { registry: &registry, label_names: [], rows: vec![([], &())] };
     for (name, help, value) in
-        list_memory_metrics().chain(metrics).chain(requests).chain([registered, catalog, corruption])
+        list_memory_metrics().chain(metrics).chain(requests).chain(drops).chain([registered, catalog, corruption])
     {
         table.register_metric(name, help, |()| value)?;
     }

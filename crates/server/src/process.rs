@@ -28,17 +28,11 @@ const DATA_THREADS_PER_TARGET: usize = 2;
 
 /// Runs a server on the calling thread until SIGTERM, SIGINT or a failure that it cannot survive.
 ///
-/// Everything acknowledged is already durable, so a stop flushes nothing. A panic on any thread aborts the
-/// process: peers then treat it as a crash, rather than waiting for a task that no longer exists.
-pub fn run_server(config: ServerConfig) -> Result<()> {
+/// Everything acknowledged is already durable, so a stop flushes nothing.
+pub(crate) fn run_server(config: ServerConfig) -> Result<()> {
     config.validate()?;
     #[cfg(target_env = "gnu")]
     crate::allocator::configure_allocator(config.directories.len());
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |info| {
-        report_panic(info);
-        std::process::abort();
-    }));
     let key = PoolFile::load(&config.key_file)?;
     if key.credential.claims.role != Role::Server {
         return Err(Error::PermissionDenied(format!(
