@@ -12,7 +12,10 @@ A rename holds its directories' locks during both lookups, so no other call can 
 in consecutive lookups, before the mount has applied the move. For callers outside the PID namespace, any such new name counts. Between two parents
 the kernel refuses by itself, and the mount applies the move before it answers the repetition's first lookup.
 
-**`..` and `getcwd`.** A directory's rename puts one of 64 keys. A mount reads them in one request per second, checks the cached directories of a changed
+**`..`.** With `default_permissions` and an attribute timeout of 0, the kernel sends a `getattr` before each step from a directory. The mount reads the directory's parent,
+and applies a move before it replies. After 1 s it returns `ESTALE`, because the caller may hold a lock that the move needs. Permission bits are therefore always enforced.
+
+**`getcwd`** sends no request. A directory's rename puts one of 64 keys. A mount reads them in one request per second, checks the cached directories of a changed
 key, and looks up the new path of each that has moved, which moves it in the kernel.
 
 | option | result |
@@ -20,22 +23,21 @@ key, and looks up the new path of each that has moved, which moves it in the ker
 | `ESTALE` for the second lookup | The kernel ignores it while it revalidates a cached name, and a second one fails calls that are no renames. |
 | a permanent new id for a file, or `ESTALE` while it is open | Not built: a log that another host rotates could not be opened here until its last close. |
 | `default_permissions`, and failing a moved directory's `getattr`, as bindfs does | Not built: every relative path of a job in that directory would fail. |
-| `default_permissions`, and moving the directory during its `getattr` | Built and not adopted; see below. |
+| polling alone | `..` was wrong until the next poll; see below. |
 | one key for all renames | Each rename would make every mount check all its directories. |
 
 **Gain.** A lookup reads nothing from `/proc`, and a rename between directories takes 24 lookups instead of 25. Four known failures pass:
 `mount_unidentified_rename_succeeds_twice`, `mount_unidentified_directory_rename_fails`, `mount_lookup_fails_during_unrelated_rename` and `mount_parent_of_moved_directory`.
 The third still failed for 5 of 20 directories until the mount's own lookup repeated after `ESTALE`, because the kernel only tries its rename lock.
 
-**Limit.** `..` is the old parent until the next poll. Until then, a `renameat` of the moved directory whose paths have no directory component waits for a lookup that its own lock blocks. After 1 s the directory gets a new id instead.
+**Limit.** If another host moves a directory during the call, a `renameat` of the moved directory whose paths have no directory component waits for a lookup that its own lock blocks. After 1 s the directory gets a new id instead.
 
 Several renaming processes hold the kernel's rename lock almost continuously. With four, `stat` of the new path failed for 11 of 20 directories
 (`mount_concurrent_renames_block_directory_move`). An `O_PATH` open sends no request, so it keeps a file's temporary id, and cannot be reopened
 (`mount_path_descriptor_fails_after_rename`, which passes on 0.5.0).
 
-**The stale `..` has no external cause.** It was first taken for one, because bindfs has it with an attribute timeout of 1 s. But with `default_permissions` and a
-timeout of 0, the kernel sends a `getattr` for each directory of a path. A prototype read the directory's parent there, applied a move before it replied, and returned
-`ESTALE` if that failed or took over 1 s. Each trial opened `../name` and then `name` directly after another mount's move. These are single runs on a loaded host.
+**The stale `..` had no external cause.** It was first taken for one, because bindfs has it with an attribute timeout of 1 s. A prototype of the check in `getattr` tried
+each move once. Each trial opened `../name` and then `name` directly after another mount's move. These are single runs on a loaded host.
 
 | | polling | prototype |
 |---|---|---|
@@ -44,5 +46,5 @@ timeout of 0, the kernel sends a `getattr` for each directory of a path. A proto
 | `name`, with 4 | 10 right | 9 right, **1 `ESTALE`** |
 | median open below three directories | 4.6 ms | 7.0 ms |
 
-A `getattr` does not say whether `..` follows, so a refusal also fails a job's ordinary relative paths. The prototype also enforces modes without `--allow-other`.
-Not tried: waiting for the move without a timeout, which would stall that job during the renames.
+A `getattr` does not say whether `..` follows, so a refusal also fails a job's ordinary relative paths. That first kept the prototype out, but a rare refusal is better than a wrong file.
+The product repeats the move until its timeout. Without a timeout, a caller that holds a directory's lock would wait for itself.

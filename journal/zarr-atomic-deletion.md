@@ -18,7 +18,7 @@ while its chunk went to the new one.
 A creation or a direct `set` requires that there is none, and otherwise finishes the deletion. Other writes need no new condition: they require a document or a generation
 key, which the cleanup removes before its last, empty listing.
 
-**Clean flags** let one request carry that check. Each group has a flag that exists only while the store has no marker, so a read fetches the flag of its key's group, and a direct `set`
+**Clean flags** were built and not adopted, because an overwrite then commits twice in every group. They let one request carry that check. Each group has a flag that exists only while the store has no marker, so a read fetches the flag of its key's group, and a direct `set`
 requires it. A marker's commit removes all flags. The next creation or direct `set` creates a token, lists the markers, and stores the flags on the condition that no deletion has removed that token.
 Without a flag, as in data of 0.5.0, a call uses the markers; a read then takes three round trips.
 
@@ -46,7 +46,7 @@ before chunks, so an array that still opens has all its chunks.
 
 ## Cost
 
-A writable open makes one listing. The first table precedes the clean flags.
+In a `ZarrStore`, a read and a direct `set` also involve the groups of the markers. A writable open makes one listing.
 
 Milliseconds, from alternating runs of 6 servers and the client on 3 cores of a heavily loaded host, with tmpfs and the dev profile. Only one of three runs of 0.5.0
 gave a result; its binary was deleted during the series. Runs of one build differed by up to a factor of 2.

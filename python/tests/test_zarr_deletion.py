@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -196,3 +197,24 @@ def test_copy_of_an_interrupted_resize_omits_outer_elements(
         array.resize((6, 2))
         assert array[:].tolist() == [[1, 1]] + [[0, 0]] * 5
         assert not FileSystem(run).exists(f"{path}/.unfinished-resize")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
+def test_local_growth_after_an_interrupted_shrink_omits_outer_elements(run: epochstore.Run, tmp_path: Path) -> None:
+    array = create_array(open_url_store(run, "data.zarr"), "a")
+    with mock.patch("epochstore._zarr_metadata.clear_outer_elements"):
+        array.resize(2)
+    FileSystem(run).get("data.zarr/a", str(tmp_path / "a"), recursive=True)
+    array = zarr.open_array(tmp_path / "a")
+    array.resize(8)
+    assert array[:].tolist() == [1, 1] + [0] * 6
+
+
+def test_local_directory_keeps_the_values_of_an_interrupted_shrink(tmp_path: Path) -> None:
+    array = create_array(zarr.storage.LocalStore(tmp_path), "a")
+    values = array[:].tolist()
+    with mock.patch("zarr.storage.LocalStore.delete", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        array.resize(2)
+    array = zarr.open_array(tmp_path / "a")
+    array.resize(8)
+    assert array[:].tolist() == values != [1, 1] + [0] * 6

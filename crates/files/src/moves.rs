@@ -30,12 +30,17 @@ impl FileSystem {
         values.into_iter().map(|stored| Ok(stored.map(|stored| decode_value(&stored.value)).transpose()?)).collect()
     }
 
+    /// Returns the current parent of `directory`. This costs one request.
+    pub async fn read_parent(&self, directory: Node) -> Result<Option<Node>> {
+        Ok(self.read_record(directory).await?.value.parent)
+    }
+
     /// Returns the names from the root to `directory`, or `None` if it has no path or moves meanwhile. This lists each ancestor.
     pub async fn find_directory_path(&self, mut directory: Node) -> Result<Option<Vec<Bytes>>> {
         let (mut names, mut visited) = (Vec::new(), Vec::new());
         while directory != Node::ROOT {
             visited.push(directory);
-            let parent = self.read_record(directory).await?.value.parent;
+            let parent = self.read_parent(directory).await?;
             let Some(parent) = parent.filter(|parent| !visited.contains(parent)) else { return Ok(None) };
             let entries = self.list_entries(parent).await?;
             let Some(entry) = entries.into_iter().find(|entry| entry.node == directory) else { return Ok(None) };

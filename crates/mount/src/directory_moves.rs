@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use epochstore_client::Epoch;
 use epochstore_files::FileError;
+use fuser::{Errno, FileAttr};
 use futures::{StreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::inode::Inode;
 use crate::own_lookups::reload_size;
-use crate::state::MountState;
+use crate::state::{MountState, report_error};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The lookup can need a directory's lock, which the caller that waits for it may hold.
@@ -79,6 +80,33 @@ impl MountState {
         // The first lookup records the location that the second confirms.
         reload_size(Some(path.clone()), inode.get_number()).await;
         self.confirm_path(inode, &path).await;
+    }
+
+    /// Returns the attributes of a directory once the kernel has it below its current parent. The kernel requests them
+    /// before each step from that directory, so `..` is right, or the call fails with `ESTALE`.
+    pub(crate) async fn read_attributes_after_move(&self, inode: &Inode) -> Result<FileAttr, Errno> {
+        let mut deadline = None;
+        loop {
+            let parent = match self.file_system.read_parent(inode.node).await {
+                Err(FileError::Removed(_)) => return self.get_removed_directory_attributes(inode).ok_or(Errno::ESTALE),
+                result => result.map_err(report_error)?,
+            };
+            if !inode.location.lock().record_parent(parent) {
+                return self.get_cached_attributes(inode).await;
+            }
+            // After `ESTALE` the kernel releases the caller's locks, and repeats the call once.
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + CONFIRMATION_TIMEOUT);
+            if Instant::now() >= deadline || timeout_at(deadline, self.apply_move(inode)).await.is_err() {
+                return Err(Errno::ESTALE);
+            }
+        }
+    }
+
+    /// Returns the last attributes of a directory that this mount has removed. Its `..` stays usable.
+    fn get_removed_directory_attributes(&self, inode: &Inode) -> Option<FileAttr> {
+        let is_removed = inode.location.lock().is_removed;
+        let observed = inode.observed_node.lock().clone().filter(|_| is_removed)?;
+        Some(FileAttr { nlink: 0, ..self.record_observation(inode, observed) })
     }
 
     /// Precedes the next lookup of a thread that has found a moved directory. If that was in a rename, the kernel has

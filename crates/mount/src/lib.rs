@@ -48,7 +48,7 @@ const BUFFER_LIMITS: BufferLimits = BufferLimits { write_bytes: 128 << 20 };
 pub struct MountOptions {
     /// Mounts this snapshot, read-only.
     pub snapshot: Option<String>,
-    /// Admits other users, subject to the permission bits.
+    /// Admits users other than the one who mounts.
     pub allows_other_users: bool,
     /// Grants `flock` and `fcntl` locks, which GROMACS and SQLite need. It is off because they exclude only this mount's
     /// processes; turn it on if no two hosts lock one file. See `journal/mount.md`.
@@ -66,7 +66,7 @@ pub async fn serve_mount(
     let snapshot = options.snapshot.as_deref();
     let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
     let config = build_config(&MountSource::new(&file_system, snapshot), file_system.is_writable(), options);
-    let state = Arc::new(MountState::new(file_system, directory.canonicalize()?, options.allows_other_users));
+    let state = Arc::new(MountState::new(file_system, directory.canonicalize()?));
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
@@ -111,11 +111,12 @@ fn build_config(source: &MountSource, is_writable: bool, options: &MountOptions)
         MountOption::NoDev,
         MountOption::NoSuid,
         MountOption::NoAtime,
+        // The kernel then requests the attributes of each directory in a path, which is the only request before a `..`.
+        MountOption::DefaultPermissions,
         if is_writable { MountOption::RW } else { MountOption::RO },
     ];
     if options.allows_other_users {
         config.acl = SessionACL::All;
-        config.mount_options.push(MountOption::DefaultPermissions);
     }
     config
 }

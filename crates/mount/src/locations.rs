@@ -22,19 +22,34 @@ pub(crate) struct Location {
     pub(crate) replacement_id: Option<INodeNo>,
     /// Whether the kernel may still have this directory at a former location.
     pub(crate) has_unconfirmed_move: bool,
+    /// Whether this mount has removed this directory here.
+    pub(crate) is_removed: bool,
 }
 
 impl Default for Location {
     fn default() -> Self {
         let (parent, parent_id) = (Node::ROOT, INodeNo::ROOT);
-        Self { parent, parent_id, name: OsString::new(), replacement_id: None, has_unconfirmed_move: false }
+        Self {
+            parent,
+            parent_id,
+            name: OsString::new(),
+            replacement_id: None,
+            has_unconfirmed_move: false,
+            is_removed: false,
+        }
     }
 }
 
 impl Location {
     /// Records a creation or a rename by this mount, which the kernel applies to its cache.
     pub(crate) fn set_name(&mut self, (parent_id, parent): (INodeNo, Node), name: &OsStr) {
-        (self.parent_id, self.parent, self.name) = (parent_id, parent, name.into());
+        (self.parent_id, self.parent, self.name, self.is_removed) = (parent_id, parent, name.into(), false);
+    }
+
+    /// Records the stored parent of a directory, and returns whether the kernel may have it at a former location.
+    pub(crate) fn record_parent(&mut self, parent: Option<Node>) -> bool {
+        self.has_unconfirmed_move |= parent != Some(self.parent);
+        self.has_unconfirmed_move
     }
 
     /// Records the result of a lookup. `may_be_rename_target` is whether the caller's previous lookup has found the same

@@ -31,8 +31,11 @@ use crate::caller::{find_write_call, is_truncation_call};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_cancellable, run_query, wait_for_interruption};
 use crate::lookups::LOOKUP_ATTEMPT_COUNT_MAX;
+use crate::own_lookups::is_own_thread;
 use crate::permissions::clear_set_id_bits;
-use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, print_error, report_error};
+use crate::state::{
+    InodeReference, MountState, TRANSFER_BYTES, convert_kind, is_subdirectory, print_error, report_error,
+};
 use crate::transfers::{ReadTarget, WriteTarget};
 
 const NAME_LIFETIME: Duration = Duration::ZERO;
@@ -169,7 +172,7 @@ impl Operations {
                 ..Default::default()
             };
             self.state.file_system.set_attributes(inode.node, changes).await.map_err(report_error)?;
-            return Ok(AttrResponse::new(get_lifetime(&attributes), attributes));
+            return Ok(AttrResponse::new(self.state.get_lifetime(&attributes), attributes));
         }
         print_error(format_args!(
             "a truncation of inode {} to size={size} may only follow a failed write, but another host has changed the size \
@@ -208,7 +211,11 @@ impl Operations {
             let result = file_system.remove_entry(parent, &name, is_directory, is_open).await;
             state.invalidate_attributes(parent);
             let unlinked = result.map_err(report_error)?;
-            target.into_iter().chain(removed.into_inner()).for_each(|node| state.replace_directory_id(node));
+            let removed = removed.into_inner();
+            if let Some(Ok(inode)) = removed.map(|node| state.get_inode(INodeNo(node.get_inode_number()))) {
+                inode.location.lock().is_removed = is_directory;
+            }
+            target.into_iter().chain(removed).for_each(|node| state.replace_directory_id(node));
             if let Some(node) = unlinked {
                 state.unlinked_files.lock().insert(node);
                 // Its last descriptor may have been closed during the commit.
@@ -262,7 +269,9 @@ impl AsyncFilesystem for Operations {
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
         let inode = self.state.get_inode(number)?;
+        let may_have_moved = is_subdirectory(inode.node) && !self.state.is_snapshot() && !is_own_thread(context.pid());
         let attributes = match number == inode.get_number() {
+            _ if may_have_moved => run_query(context, self.state.read_attributes_after_move(&inode)).await?,
             true => run_query(context, self.state.read_attributes(&inode)).await?,
             // This request follows every lookup of a replacement id.
             false => run_query(context, self.state.get_cached_attributes(&inode)).await?,
@@ -271,7 +280,7 @@ impl AsyncFilesystem for Operations {
             // This is `lseek`, which holds the inode's lock, and uses the kernel's size instead of the reply.
             run_query(context, self.state.synchronize_size(context, &inode, || true)).await?;
         }
-        Ok(AttrResponse::new(get_lifetime(&attributes), attributes))
+        Ok(AttrResponse::new(self.state.get_lifetime(&attributes), attributes))
     }
 
     async fn setattr(
@@ -361,7 +370,7 @@ impl AsyncFilesystem for Operations {
             inode.record_own_permissions(read_time, attributes);
         }
         let updated = inode.announce_attributes(guard, read_time, updated, size.is_some()).await?;
-        Ok(AttrResponse::new(get_lifetime(&updated), updated))
+        Ok(AttrResponse::new(self.state.get_lifetime(&updated), updated))
     }
 
     async fn readlink(&self, context: &RequestContext, number: INodeNo) -> Result<PathBuf> {
@@ -697,8 +706,9 @@ fn build_creator(mode: u16, owner: Owner) -> Creator {
 }
 
 fn build_entry(attributes: FileAttr, reference: InodeReference<'_>) -> EntryResponse {
-    let id = reference.transfer_to_kernel();
     // `fuser` sends one value as the id and as the inode number, so `getattr` must restore the latter.
-    let lifetime = if id == attributes.ino { get_lifetime(&attributes) } else { Duration::ZERO };
+    let lifetime =
+        if reference.id == attributes.ino { reference.state.get_lifetime(&attributes) } else { Duration::ZERO };
+    let id = reference.transfer_to_kernel();
     EntryResponse::new(lifetime, NAME_LIFETIME, FileAttr { ino: id, ..attributes }, Generation(0))
 }

@@ -85,9 +85,9 @@ impl Credentials {
 }
 
 impl MountState {
-    /// Returns `None` for root, and if this mount enforces no permission bits.
+    /// Returns `None` for root.
     pub(crate) async fn read_credentials(&self, context: &RequestContext) -> Option<Credentials> {
-        let user_id = context.uid().filter(|&user_id| self.enforces_permissions && user_id != 0)?;
+        let user_id = context.uid().filter(|&user_id| user_id != 0)?;
         let status = read_process_file(context, "status").await.unwrap_or_default();
         let find_field = |name: &str| status.lines().find_map(|line| line.strip_prefix(name));
         let capabilities =

@@ -40,7 +40,6 @@ const REPLACEMENT_ID_MIN: u64 = 1 << 63;
 pub(crate) struct MountState {
     pub(crate) file_system: FileSystem,
     pub(crate) mount_directory: PathBuf,
-    pub(crate) enforces_permissions: bool,
     /// Set before the first request, except for a snapshot, whose pages never change.
     pub(crate) notifier: OnceLock<KernelNotifier>,
     /// `None` if this mount may not use passthrough.
@@ -68,7 +67,7 @@ pub(crate) struct MountState {
 
 /// One counted reference to an inode, which is removed again if its request fails or is interrupted.
 pub(crate) struct InodeReference<'a> {
-    state: &'a MountState,
+    pub(crate) state: &'a MountState,
     pub(crate) inode: Arc<Inode>,
     /// The id under which the kernel gets the reference.
     pub(crate) id: INodeNo,
@@ -94,11 +93,10 @@ impl Drop for InodeReference<'_> {
 }
 
 impl MountState {
-    pub(crate) fn new(file_system: FileSystem, mount_directory: PathBuf, enforces_permissions: bool) -> Self {
+    pub(crate) fn new(file_system: FileSystem, mount_directory: PathBuf) -> Self {
         Self {
             file_system,
             mount_directory,
-            enforces_permissions,
             notifier: OnceLock::new(),
             backing_files: Mutex::default(),
             open_files: Mutex::default(),
@@ -262,10 +260,25 @@ impl MountState {
         }
     }
 
+    /// Returns how long the kernel caches attributes. A file's stale size would be a false end of file, and a directory
+    /// that can move needs a request before each `..`.
+    pub(crate) fn get_lifetime(&self, attributes: &FileAttr) -> Duration {
+        let is_immovable = attributes.ino == INodeNo::ROOT || self.is_snapshot();
+        if attributes.kind == FileType::Directory && is_immovable {
+            DIRECTORY_ATTRIBUTE_LIFETIME
+        } else {
+            Duration::ZERO
+        }
+    }
+
     pub(crate) async fn get_cached_attributes(&self, inode: &Inode) -> Result<FileAttr> {
         let cached = *inode.attributes.lock();
         match cached {
-            Some((time, attributes)) if time.elapsed() < get_lifetime(&attributes) => Ok(attributes),
+            Some((time, attributes))
+                if attributes.kind == FileType::Directory && time.elapsed() < DIRECTORY_ATTRIBUTE_LIFETIME =>
+            {
+                Ok(attributes)
+            }
             _ => self.read_attributes(inode).await,
         }
     }
@@ -347,9 +360,8 @@ impl MountState {
     }
 }
 
-/// Returns how long attributes are cached. Those of a file never are, because a stale size is a false end of file.
-pub(crate) fn get_lifetime(attributes: &FileAttr) -> Duration {
-    if attributes.kind == FileType::Directory { DIRECTORY_ATTRIBUTE_LIFETIME } else { Duration::ZERO }
+pub(crate) fn is_subdirectory(node: Node) -> bool {
+    node.get_kind() == NodeKind::Directory && node != Node::ROOT
 }
 
 /// Converts `error`. A failure of the pool is also printed, because an error number cannot name its cause.
