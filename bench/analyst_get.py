@@ -21,9 +21,11 @@ def compute_values(step: int, variable: int, shape: tuple[int, ...], key: tuple[
     for length, part in zip(shape, key, strict=True):
         index = index[..., None] * numpy.uint32(length) + numpy.arange(length, dtype="u4")[part]
     index += numpy.uint32(variable * 40503 + step * 7919)
-    index *= numpy.uint32(2654435761)
-    index >>= 8
-    return index.astype("f4")
+    for _ in range(3):
+        index *= numpy.uint32(2654435761)
+        index ^= index >> 15
+    index[index >> 23 & 255 == 255] ^= 1 << 23
+    return index.view("f4")
 
 
 def parse_get(text: str) -> tuple[int, int, tuple[slice, ...]]:

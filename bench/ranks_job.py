@@ -85,6 +85,8 @@ def start_job(options: argparse.Namespace, hosts: HostGroup, rank_count: int, **
         "attribute_count": options.attributes,
         "keep_count": 0,
         "is_root_defining": int(options.root_defines),
+        "fields_path": options.fields_path,
+        "host_link_count": options.host_links,
         "is_zero_copy": int(options.zero_copy),
     } | overrides
     with contextlib.ExitStack() as stack:

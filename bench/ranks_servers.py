@@ -77,6 +77,7 @@ class Servers:
         self.local_pool = local_pool
         self.links = links
         self.victim_index = options.servers // 2
+        self.stored_bytes_per_byte = CODING_OVERHEAD
         self.pid_paths: list[Path] = options.pid_files
         self.victim_pid_paths = self.pid_paths if hosts.index == options.hosts - 1 else []
         if local_pool:
@@ -117,6 +118,9 @@ class Servers:
         cpu_seconds = sum(subtract_counters(before, self.read_cpu_seconds(), "cpu_seconds"))
         figures |= self.hosts.reduce_reports(Report({"server_cpu_seconds": cpu_seconds} if self.pid_paths else {})).sums
         figures |= summarize_counters(before, self.read_counters(), direction, byte_count)
+        if self.options.fields and direction == "write":
+            reduced = self.hosts.reduce_reports(Report({"ratio": figures["device_bytes_per_byte"]}))
+            self.stored_bytes_per_byte = reduced.sums["ratio"]
 
     def inject_fault(self) -> None:
         """Apply --link-fault to the victim, or else send SIGKILL."""
@@ -146,7 +150,7 @@ class Servers:
             task = None
             if self.victim_pid_paths:
                 servers = self.list_responding_servers()
-                share_bytes = byte_count * CODING_OVERHEAD / len(servers)
+                share_bytes = byte_count * self.stored_bytes_per_byte / len(servers)
                 task = executor.submit(wait_and_inject, servers[len(servers) // 2], share_bytes)
             try:
                 self.hosts.wait_for_hosts()

@@ -20,6 +20,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from ranks_fields import write_fields
 from ranks_hosts import HostGroup, Report
 from ranks_job import Job, build_program, start_job
 from ranks_links import BASE_PORT, LINK_FAULTS, Links
@@ -27,7 +28,7 @@ from ranks_servers import CODING_OVERHEAD, Servers
 from soak_pool import Record, start_pool
 from suite_systems import BENCH_DIRECTORY, GIBIBYTE, measure_disk, run_command
 
-WORKLOADS = ["blocks", "records", "particles", "mixed", "scattered", "staggered"]
+WORKLOADS = ["blocks", "records", "particles", "mixed", "scattered", "staggered", "columns"]
 # 1,061,208 and 64,000 bytes are blocks with edges of 51 and 20 elements.
 CASES = {
     "large": "--servers 36 --ranks 216 --variables 36 --piece-bytes 1061208 --restart-ranks 125",
@@ -35,6 +36,10 @@ CASES = {
     "large-512": "--servers 512 --ranks 512 --variables 16 --piece-bytes 1061208 --restart-ranks 343",
     "small-512": "--servers 512 --ranks 1000 --variables 128 --piece-bytes 64000",
     "variables": "--servers 512 --ranks 4096 --variables 400 --piece-bytes 64 --attributes 3 --checkpoints 2",
+    "full-size": "--servers 36 --ranks 8 --variables 400 --piece-bytes 2744000 --restart-ranks 12",
+    # The main job's proportions, with a thousandth of its rates and of each rank's bytes.
+    "scale-model": "--servers 20 --host-links 24 --link-mbit 200 --device-limits 23.84 --ranks 1536 "
+    "--restart-ranks 1024 --workload columns --variables 20 --piece-bytes 150528",
     "steady": "--servers 36 --ranks 216 --variables 36 --piece-bytes 1061208 --checkpoints 6 --keep 2",
 } | {
     workload: f"--servers 36 --ranks 300 --variables 100 --piece-bytes 280000 --restart-ranks 177 --workload {workload}"
@@ -42,6 +47,7 @@ CASES = {
 }
 # Readers of the previous checkpoint read this fraction of its variables.
 READER_VARIABLE_FRACTION = 0.25
+HOST_LINK_COUNT_MAX = 4096
 PERCENTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1}
 
 
@@ -56,6 +62,8 @@ def build_parser() -> argparse.ArgumentParser:
     add("--record-bytes", type=int, default=4000, help="size of one interleaved record")
     add("--attributes", type=int, default=0, help="attributes per variable, set by each rank that defines it")
     add("--root-defines", action="store_true", help="only rank 0 defines the variables")
+    add("--interleave", action="store_true", help="define each variable just before its put, with no barrier")
+    add("--fields", type=Path, metavar="DIRECTORY", help="put a model's fields instead of incompressible bytes")
     add("--zero-copy", action="store_true", help="put with EPOCHSTORE_ZERO_COPY")
     add("--checkpoints", type=int, default=1)
     add("--keep", type=int, default=0, help="count of checkpoints that retention keeps (default: all)")
@@ -78,6 +86,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--limit", choices=["disk", "tcp", "none"], help="measured before and after (default: disk; tcp if discarding)")
     add = parser.add_argument_group("limited links of a new pool; these need root, tc and nft").add_argument
     add("--link-mbit", type=float, help="Mbit/s of each server's link, in each direction")
+    add("--host-links", type=int, default=0, metavar="COUNT", help="divide the ranks among hosts with such links")
     add("--queue-kib", type=int, default=2048, help="the queue in front of each link, which drops packets when full")
     add("--lossless", action="store_true", help="links slow their senders down instead of dropping packets")
     add("--link-fault", choices=LINK_FAULTS, help="one link has a quarter of the rate, 15%% loss, or no traffic")
@@ -90,6 +99,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--client-hosts", type=int, help="only the first hosts run ranks (default: all)")
     add("--pid-files", type=Path, nargs="*", default=[], help="of this host's servers; --kill-at kills the last host's")
     add("--restart-command", help="a shell command that restarts this host's servers before the reads")
+    parser.set_defaults(fields_path="")
     return parser
 
 
@@ -99,7 +109,14 @@ def parse_options(case: str) -> argparse.Namespace:
         parser.error(f"unknown case {case!r}; expected one of {', '.join(CASES)}")
     options = parser.parse_args([*CASES.get(case, "").split(), *sys.argv[1:]])
     is_victim_host = options.kill_at is not None and options.host_index == options.hosts - 1
+    has_link_option = options.link_fault or options.lossless or options.host_links
+    has_timed_fault = options.kill_at is not None or options.link_fault_at
     for is_invalid, message in [
+        (options.fields and options.workload != "columns", "--fields needs --workload columns"),
+        (options.fields and has_timed_fault and options.checkpoints < 2, "a fault with --fields needs --checkpoints 2"),
+        (options.interleave and options.root_defines, "--interleave cannot be combined with --root-defines"),
+        (not 0 <= options.host_links <= HOST_LINK_COUNT_MAX, f"--host-links must be from 0 to {HOST_LINK_COUNT_MAX}"),
+        (options.host_links and options.lossless, "--host-links cannot be combined with --lossless"),
         (min(options.ranks, options.checkpoints) < 1, "--ranks and --checkpoints must be positive"),
         (not 0 <= options.host_index < options.hosts, "--host-index must be from 0 to --hosts minus 1"),
         (not 0 <= (options.client_hosts or 0) <= options.hosts, "--client-hosts must be at most --hosts"),
@@ -112,7 +129,7 @@ def parse_options(case: str) -> argparse.Namespace:
         (options.pool and is_victim_host and not options.pid_files, "--kill-at needs --pid-files on the last host"),
         (options.link_mbit is not None and options.link_mbit <= 0, "--link-mbit must be positive"),
         (options.link_mbit and options.pool, "--link-mbit cannot be combined with --pool"),
-        ((options.link_fault or options.lossless) and not options.link_mbit, "the link options need --link-mbit"),
+        (has_link_option and not options.link_mbit, "the link options need --link-mbit"),
         (not 0 <= options.link_fault_at <= 1, "--link-fault-at must be from 0 to 1"),
         (options.link_fault_at and not options.link_fault, "--link-fault-at needs --link-fault"),
         (options.link_fault and options.kill_at is not None, "--link-fault cannot be combined with --kill-at"),
@@ -170,10 +187,11 @@ def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: J
         with servers.measure_usage("write", byte_count, figures), contextlib.ExitStack() as faults:
             if fault_fraction is not None and step == options.checkpoints:
                 faults.enter_context(servers.inject_fault_at(fault_fraction, byte_count, figures))
-            phases = {name: writers.run_phase(name, step) for name in ("begin", "attach_define")}
+            names = ["begin", "define_put_flush"] if options.interleave else ["begin", "attach_define", "put_flush"]
+            phases = {name: writers.run_phase(name, step) for name in names[:-1]}
             if readers:
                 readers.start_phase("read", step - 1)
-            phases |= {name: writers.run_phase(name, step) for name in ("put_flush", "commit")}
+            phases |= {name: writers.run_phase(name, step) for name in (names[-1], "commit")}
         if readers:
             report = readers.finish_phase()
             readers.run_phase("verify", step - 1)
@@ -251,6 +269,9 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
     options.program = (options.program or directory / "rank_checkpoint").resolve()
     if not options.program.exists():
         build_program(options.program)
+    if options.fields:
+        options.fields_path = directory / "fields"
+        write_fields(options.fields, options.fields_path)
     before = measure_limit(options, directory)
     result = measure_job(options, directory)
     after = measure_limit(options, directory)
@@ -260,7 +281,8 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
         for figures in restarts if name == "read" else result["checkpoints"]:
             figures[f"{name}_share"] = figures["gib_per_second"] / statistics.mean(rates)
     if options.link_mbit:
-        link_gib_per_second = options.servers * options.link_mbit * 1e6 / 8 / GIBIBYTE
+        link_count = min(options.servers, options.host_links or options.servers)
+        link_gib_per_second = link_count * options.link_mbit * 1e6 / 8 / GIBIBYTE
         for records, overhead in [(result["checkpoints"], CODING_OVERHEAD), (restarts, 1)]:
             for figures in records:
                 figures["link_share"] = figures["gib_per_second"] * overhead / link_gib_per_second

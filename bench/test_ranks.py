@@ -6,6 +6,7 @@ import argparse
 import json
 import os
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,11 @@ from suite_systems import BENCH_DIRECTORY, run_command
 
 JOB_ARGUMENTS = "--ranks 4 --restart-ranks 3 --variables 5 --piece-bytes 8000 --record-bytes 80 --idle-seconds 0"
 CHECKPOINT_BYTES = 4 * 5 * 8000
-UNEVEN_CHECKPOINT_BYTES = {"mixed": 4 * (3 * 8000 + 800 + 80), "staggered": 8 * 12 * (97 * 12 + 64 * 13)}
+UNEVEN_CHECKPOINT_BYTES = {
+    "mixed": 4 * (3 * 8000 + 800 + 80),
+    "staggered": 8 * 12 * (97 * 12 + 64 * 13),
+    "columns": 4 * 5 * 8 * 48 * 4 * 4,
+}
 
 
 class RankBenchmarkTest(unittest.TestCase):
@@ -39,6 +44,11 @@ class RankBenchmarkTest(unittest.TestCase):
         command += ["--pool", os.environ["EPOCHSTORE_POOL"]] if is_pool_shared else ["--limit", "none"]
         result: Record = json.loads(run_command([*command, *f"{JOB_ARGUMENTS} {arguments}".split()]) or "{}")
         return result
+
+    def require_limited_links(self) -> None:
+        probe = "unshare --net sh -c 'ip link add type ifb && tc qdisc add dev lo root htb && nft list ruleset'"
+        if subprocess.run(probe, shell=True, capture_output=True, check=False).returncode:
+            self.skipTest("limited links need root, tc and nft")
 
     def test_each_workload_is_read_back_whole(self) -> None:
         for index, workload in enumerate(WORKLOADS):
@@ -61,14 +71,24 @@ class RankBenchmarkTest(unittest.TestCase):
         self.assertEqual(summarize_latencies(report), {"p50": 1e-5, "p99": 0.01, "p999": 0.5, "max": 2})
 
     def test_a_restart_on_limited_links_avoids_a_silent_server(self) -> None:
-        probe = "unshare --net sh -c 'ip link add type ifb && tc qdisc add dev lo root htb && nft list ruleset'"
-        if subprocess.run(probe, shell=True, capture_output=True, check=False).returncode:
-            self.skipTest("limited links need root, tc and nft")
+        self.require_limited_links()
         arguments = "--servers 6 --link-mbit 20 --link-fault silent --link-fault-at 1"
         result = self.run_benchmark(arguments, is_pool_shared=False)
         self.assertEqual(result["checkpoints"][0]["link_fault_at"], 1)
         self.assertEqual(result["restart"]["verified_bytes"], CHECKPOINT_BYTES)
         self.assertLess(result["restart"]["latency_seconds"]["max"], 1.05 * result["restart"]["seconds"])
+
+    def test_fields_are_read_back_through_host_links(self) -> None:
+        self.require_limited_links()
+        with tempfile.TemporaryDirectory() as directory:
+            variable = {"shape": [3, 5, 7], "type": "float32", "file": "values.bin"}
+            Path(directory, "index.json").write_text(json.dumps({"variables": [variable]}))
+            Path(directory, "values.bin").write_bytes(struct.pack("<105f", *range(105)))
+            arguments = (
+                f"--servers 6 --link-mbit 20 --host-links 2 --workload columns --fields {directory} --interleave"
+            )
+            result = self.run_benchmark(arguments, is_pool_shared=False)
+        self.assertEqual(result["restart"]["verified_bytes"], 4 * 5 * 4 * 48 * 6 * 6)
 
     def test_hosts_divide_the_ranks(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -23,6 +23,15 @@ static void start_phase(void) {
     print_clocks();
 }
 
+// Advances a xorshift generator, whose values no codec can reduce. The cleared bit excludes NaNs.
+static double generate_value(uint64_t *state) {
+    *state ^= *state << 13;
+    *state ^= *state >> 7;
+    *state ^= *state << 17;
+    union { uint64_t bits; double value; } element = {*state & ~(1ull << 62)};
+    return element.value;
+}
+
 static const char *format_name(int64_t index) {
     static char name[32];
     snprintf(name, sizeof name, "v%ld", index);
@@ -35,7 +44,8 @@ int main(int argument_count, char **arguments) {
     size_t length = shape[0] * shape[1] * shape[2], total_length = length * variable_count;
     double *values = malloc(total_length * sizeof *values);
     if (!values) err(1, "allocation");
-    for (size_t index = 0; index < total_length; index++) values[index] = index;
+    uint64_t state = 1;
+    for (size_t index = 0; index < total_length; index++) values[index] = generate_value(&state);
     epochstore_selection block = {.dimension_count = 3, .start = start, .count = shape};
     epochstore_variable variable = {.data_type = EPOCHSTORE_FLOAT64, .dimension_count = 3, .shape = shape};
     epochstore_handle run, checkpoint;
@@ -53,6 +63,7 @@ int main(int argument_count, char **arguments) {
     CHECK(epochstore_close(checkpoint));
 
     for (int is_blocking = 1; is_blocking >= 0; is_blocking--) {
+        state = 1;
         memset(values, 0, total_length * sizeof *values);
         start_phase();
         CHECK(epochstore_open_checkpoint(run, NULL, &checkpoint));
@@ -63,6 +74,6 @@ int main(int argument_count, char **arguments) {
         print_clocks();
         CHECK(epochstore_close(checkpoint));
         for (size_t index = 0; index < total_length; index++)
-            if (values[index] != index) errx(1, "element %zu is %f", index, values[index]);
+            if (values[index] != generate_value(&state)) errx(1, "element %zu is %f", index, values[index]);
     }
 }

@@ -8,7 +8,8 @@ program pieces
     character(16) :: name
   end type
   type(field_t), allocatable, target :: fields(:)
-  real(real64), allocatable :: ramp(:, :, :)
+  real(real64), allocatable :: expected(:, :, :)
+  integer(int64) :: state = 1
   integer(epochstore_handle) :: run, checkpoint
   character(64) :: arguments(3)
   integer :: variable_count, plane_count, index, pass
@@ -17,10 +18,10 @@ program pieces
     call get_command_argument(index, arguments(index))
   end do
   read (arguments(2:3), *) variable_count, plane_count
-  allocate (fields(variable_count), ramp(32, 32, plane_count))
-  ramp(:, :, :) = reshape([(index, index=0, size(ramp) - 1)], shape(ramp))
+  allocate (fields(variable_count), expected(32, 32, plane_count))
   do index = 1, variable_count
-    fields(index)%values = ramp + (index - 1) * size(ramp, kind=int64)
+    call generate_values(size(expected), expected)
+    fields(index)%values = expected
     write (fields(index)%name, '("v", i0)') index - 1
   end do
   call epochstore_open_run(arguments(1), run, create=.true.)
@@ -48,12 +49,26 @@ program pieces
     call epochstore_wait_for_gets(checkpoint)
     call print_clocks()
     call epochstore_close(checkpoint)
+    state = 1
     do index = 1, variable_count
-      if (any(fields(index)%values /= ramp + (index - 1) * size(ramp, kind=int64))) error stop 'wrong elements'
+      call generate_values(size(expected), expected)
+      if (any(fields(index)%values /= expected)) error stop 'wrong elements'
     end do
   end do
 
 contains
+
+  subroutine generate_values(element_count, values)
+    integer, intent(in) :: element_count
+    real(real64), intent(out) :: values(element_count)
+    integer :: element
+    do element = 1, element_count
+      state = ieor(state, ishft(state, 13))
+      state = ieor(state, ishft(state, -7))
+      state = ieor(state, ishft(state, 17))
+      values(element) = transfer(ibclr(state, 62), 0.0_real64)
+    end do
+  end subroutine
 
   subroutine start_phase()
     print '(a)', 'ready'

@@ -4,8 +4,14 @@ import sys
 import time
 
 import numpy as np
+from numpy.typing import NDArray
 
 import epochstore
+
+
+def generate_values(element_count: int) -> NDArray[np.float64]:
+    """Return values that no codec can reduce. The cleared bit excludes NaNs."""
+    return (np.random.PCG64(1).random_raw(element_count) & ~np.uint64(1 << 62)).view("f8")
 
 
 def print_clocks() -> None:
@@ -18,7 +24,7 @@ def start_phase() -> None:
 
 
 def main(container: str, variable_count: int, plane_count: int) -> None:
-    values = np.arange(variable_count * plane_count * 32 * 32, dtype="f8").reshape(-1, plane_count, 32, 32)
+    values = generate_values(variable_count * plane_count * 32 * 32).reshape(-1, plane_count, 32, 32)
     run = epochstore.connect().container(container, create=True)
 
     start_phase()
@@ -35,7 +41,7 @@ def main(container: str, variable_count: int, plane_count: int) -> None:
                 get_block(checkpoint[f"v{index}"], np.s_[:plane_count, :32, :32], block)
             checkpoint.wait_for_gets()
             print_clocks()
-        if not np.array_equal(values.ravel(), np.arange(values.size)):
+        if not np.array_equal(values.ravel(), generate_values(values.size)):
             sys.exit("wrong elements")
 
 

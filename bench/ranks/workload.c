@@ -12,19 +12,13 @@ enum { PARTICLE_LENGTH_RATIO = 64, SCATTERED_LENGTH_RATIO = 1024 };
 // Of each VARIABLE_CYCLE_LENGTH staggered variables, VOLUME_COUNT have LEVEL_COUNT levels, and the others one.
 enum { LEVEL_COUNT = 32, VARIABLE_CYCLE_LENGTH = 16, VOLUME_COUNT = 5 };
 
+enum { COLUMN_LEVEL_COUNT = 48 };
+
 typedef piece decomposition(int64_t variable, int64_t rank);
 
 static workload job;
 static decomposition *decompose_variable;
 static int64_t *particle_boundaries, *scattered_boundaries;
-
-// The finalizer of SplitMix64.
-static uint64_t hash_pair(uint64_t first, uint64_t second) {
-    uint64_t value = (first + 1) * 0x9e3779b97f4a7c15 + second;
-    value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-    value = (value ^ value >> 27) * 0x94d049bb133111eb;
-    return value ^ value >> 31;
-}
 
 // Divides a variable with one dimension into `range_count` ranges of log-uniform length.
 static int64_t *compute_uneven_boundaries(int64_t range_count, double length_ratio) {
@@ -82,13 +76,11 @@ static piece decompose_blocks(int64_t variable, int64_t rank) {
     return compute_block(3, rank);
 }
 
-// Ranks own columns. A field on cell faces has one more element in that direction, which the last rank there owns.
-static piece decompose_staggered(int64_t variable, int64_t rank) {
-    int staggered_dimension = variable % 7;
-    int64_t level_count = variable % VARIABLE_CYCLE_LENGTH < VOLUME_COUNT ? LEVEL_COUNT + (staggered_dimension == 0) : 1;
+// A field on cell faces has one more element along `staggered_dimension`, which the last rank there owns.
+static piece compute_column(int64_t level_count, int64_t edge_length, int staggered_dimension, int64_t rank) {
     piece column = {.dimension_count = 3, .extent_count = 1, .shape = {level_count}, .count = {level_count},
                     .step = {1, 1, 1}};
-    int64_t writer_grid[2], grid[2], edge_length = MAX(1, lround(sqrt(job.piece_element_count / LEVEL_COUNT)));
+    int64_t writer_grid[2], grid[2];
     compute_grid(job.writer_count, 2, writer_grid);
     compute_grid(job.rank_count, 2, grid);
     for (int dimension = 2; dimension >= 1; dimension--) {
@@ -101,6 +93,21 @@ static piece decompose_staggered(int64_t variable, int64_t rank) {
         rank /= tile_count;
     }
     return column;
+}
+
+static int64_t compute_column_edge(int64_t level_count) {
+    return MAX(1, lround(sqrt(job.piece_element_count / level_count)));
+}
+
+static piece decompose_columns(int64_t variable, int64_t rank) {
+    (void)variable;
+    return compute_column(COLUMN_LEVEL_COUNT, compute_column_edge(COLUMN_LEVEL_COUNT), 0, rank);
+}
+
+static piece decompose_staggered(int64_t variable, int64_t rank) {
+    int staggered_dimension = variable % 7;
+    int64_t level_count = variable % VARIABLE_CYCLE_LENGTH < VOLUME_COUNT ? LEVEL_COUNT + (staggered_dimension == 0) : 1;
+    return compute_column(level_count, compute_column_edge(LEVEL_COUNT), staggered_dimension, rank);
 }
 
 static piece decompose_records(int64_t variable, int64_t rank) {
@@ -138,6 +145,7 @@ void select_workload(workload selected) {
     } WORKLOADS[] = {
         {"blocks", decompose_blocks}, {"records", decompose_records},     {"particles", decompose_particles},
         {"mixed", decompose_mixed},   {"scattered", decompose_scattered}, {"staggered", decompose_staggered},
+        {"columns", decompose_columns},
     };
     job = selected;
     for (size_t index = 0; index < sizeof WORKLOADS / sizeof *WORKLOADS; index++)
@@ -154,25 +162,4 @@ piece compute_piece(int64_t variable, int64_t rank) {
     for (int extent = 0; extent < part.extent_count; extent++) part.element_count += part.count[extent];
     for (int dimension = 1; dimension < part.dimension_count; dimension++) part.element_count *= part.count[dimension];
     return part;
-}
-
-// An element depends on its row-major index in the variable, on the variable and on the step.
-void visit_piece(const piece *part, int64_t variable, int64_t step, uint64_t *elements, bool is_verifying) {
-    uint64_t seed = hash_pair(step, variable), *end = elements + part->element_count;
-    int last_dimension = part->dimension_count - 1;
-    for (int64_t row = 0; elements < end; row++) {
-        int range = last_dimension == 0 ? row : last_dimension;
-        int64_t first = part->start[range], stride = 1, quotient = row;
-        for (int dimension = last_dimension - 1; dimension >= 0; quotient /= part->count[dimension--]) {
-            stride *= part->shape[dimension + 1];
-            first += (part->start[dimension] + quotient % part->count[dimension] * part->step[dimension]) * stride;
-        }
-        for (int64_t index = first, row_end = first + part->count[range]; index < row_end; index++, elements++) {
-            uint64_t expected = seed + index * 0x9e3779b97f4a7c15;
-            if (!is_verifying) *elements = expected;
-            if (*elements != expected)
-                errx(1, "element %ld of variable %ld of step %ld is %#lx, expected %#lx", index, variable, step,
-                     *elements, expected);
-        }
-    }
 }

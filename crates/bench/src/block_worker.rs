@@ -1,5 +1,7 @@
 //! The ranks of `bench blocks` in one worker process. Each has a checkpoint handle of its own, as an MPI rank does.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use anyhow::{Result, ensure};
 use epochstore_client::{Pool, Selection};
 use epochstore_dataset::{CheckpointReader, CheckpointSelector, CheckpointWriter, MemoryLayout, Run};
@@ -39,12 +41,13 @@ impl<'a> BlockWorker<'a> {
         Self { job, blocks, pool, process_index, ranks: Vec::new() }
     }
 
-    pub(crate) async fn run_phase(&mut self, phase: BlockPhase) -> Result<()> {
+    /// Adds the bytes of each rank that has closed to `write_bytes`.
+    pub(crate) async fn run_phase(&mut self, phase: BlockPhase, write_bytes: &AtomicU64) -> Result<()> {
         let BlockJob { write_grid, read_grid, seed, .. } = self.blocks;
         match phase {
             BlockPhase::Generate => self.create_ranks(write_grid, |block| write_grid.generate_values(block, *seed)),
             BlockPhase::Write => {
-                let writes = self.ranks.iter().map(|(block, values)| self.write_block(block, values));
+                let writes = self.ranks.iter().map(|(block, values)| self.write_block(block, values, write_bytes));
                 writes.collect::<FuturesUnordered<_>>().try_collect::<()>().await?;
             }
             BlockPhase::Allocate => self.create_ranks(read_grid, |block| vec![1; block.get_element_count() as usize]),
@@ -75,11 +78,13 @@ impl<'a> BlockWorker<'a> {
         }
     }
 
-    async fn write_block(&self, block: &Selection, values: &[u32]) -> Result<()> {
+    async fn write_block(&self, block: &Selection, values: &[u32], write_bytes: &AtomicU64) -> Result<()> {
         let checkpoint = CheckpointWriter::attach(self.pool, self.blocks.checkpoint.clone())?;
         let variable = checkpoint.define_variable(VARIABLE_NAME, self.blocks.definition.clone()).await?;
         variable.put(&block.clone().into(), values.as_bytes(), &MemoryLayout::Dense).await?;
-        Ok(checkpoint.close().await?)
+        checkpoint.close().await?;
+        write_bytes.fetch_add(size_of_val(values) as u64, Ordering::Relaxed);
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! `bench blocks`: a checkpoint and a restart of one variable through the dataset layer, on the workers of a replay.
 
+use std::fmt;
 use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::atomic::Ordering;
@@ -14,6 +15,7 @@ use serde::Serialize;
 use crate::block_grid::BlockGrid;
 use crate::block_worker::BlockPhase;
 use crate::coordinator::create_progress_bar;
+use crate::fault::Fault;
 use crate::job::{BlockJob, Job};
 use crate::options::ReplayOptions;
 use crate::report::GIBIBYTE;
@@ -26,7 +28,7 @@ const ELEMENT_BYTES: u32 = size_of::<u32>() as u32;
 
 /// The settings of `bench blocks`.
 #[derive(Debug, clap::Args)]
-pub(crate) struct BlockOptions {
+pub struct BlockOptions {
     /// Count of dimensions of the variable, whose lengths are equal
     #[arg(long, value_name = "N", default_value = "3", value_parser = clap::value_parser!(u8).range(1..=8))]
     dimensions: u8,
@@ -45,11 +47,22 @@ pub(crate) struct BlockOptions {
     /// Upper bound of the chunk size [default: that of the dataset layer]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     chunk_size: Option<u64>,
+    /// The fraction of the acknowledged bytes at which a server of a local pool is killed.
+    #[arg(skip)]
+    kill_at: Option<f64>,
+}
+
+impl BlockOptions {
+    /// Returns the options for a volume of about `bytes`, whose restart has two thirds of `ranks`.
+    pub fn with_kill(ranks: NonZeroU32, bytes: u64, kill_at: f64) -> Self {
+        let restart_ranks = NonZeroU32::new(ranks.get() - ranks.get() / 3).expect("a third is less than the whole");
+        Self { dimensions: 3, bytes, ranks, restart_ranks, processes: None, chunk_size: None, kill_at: Some(kill_at) }
+    }
 }
 
 /// The results. They exist only if every element was read back correctly.
 #[derive(Debug, Serialize)]
-pub(crate) struct BlockReport {
+pub struct BlockReport {
     shape: Vec<u64>,
     verified_bytes: u64,
     process_count: u32,
@@ -57,6 +70,22 @@ pub(crate) struct BlockReport {
     checkpoint: BlockPhaseReport,
     /// Open and get.
     restart: BlockPhaseReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fault: Option<String>,
+}
+
+impl fmt::Display for BlockReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, phase) in [("checkpoint", &self.checkpoint), ("restart", &self.restart)] {
+            let BlockPhaseReport { rank_grid, seconds, gib_per_second, .. } = phase;
+            let rank_count: u64 = rank_grid.iter().product();
+            writeln!(formatter, "{name}: {rank_count} ranks, {seconds:.2} s, {gib_per_second:.2} GiB/s")?;
+        }
+        if let Some(fault) = &self.fault {
+            writeln!(formatter, "fault: {fault}")?;
+        }
+        write!(formatter, "shape {:?}: {} bytes verified", self.shape, self.verified_bytes)
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -70,7 +99,7 @@ struct BlockPhaseReport {
 }
 
 /// Runs the benchmark in a new container, which it deletes.
-pub(crate) fn measure_blocks(pool_path: &Path, options: &BlockOptions) -> Result<BlockReport> {
+pub fn measure_blocks(pool_path: &Path, options: &BlockOptions) -> Result<BlockReport> {
     let pool = Blocking::connect(PoolFile::load(pool_path)?, Default::default())?;
     let name = format!("bench-blocks-{:08x}", rand::random::<u32>());
     let run = Run::new(pool.block_on(pool.create_container(&name, Default::default()))?);
@@ -115,9 +144,24 @@ fn run_phases(pool: &Blocking<Pool>, pool_path: &Path, run: &Run, options: &Bloc
     let progress = create_progress_bar("workers and phases".into(), step_count, "{pos}/{len}");
     let mut workers = WorkerPool::start(&memory, &memory_file, &progress)?;
 
+    let write_phase = (BlockPhase::Write as u64, byte_count);
+    let prepare_fault = |fraction| {
+        Fault::prepare_for_phase(
+            pool_path,
+            &ReplayOptions { kill_at: Some(fraction), ..Default::default() },
+            write_phase,
+            fraction,
+        )
+    };
+    let (mut planned_fault, mut fault) = (options.kill_at.map(prepare_fault).transpose()?, None);
+
     let mut run_phase = |phase: BlockPhase| {
+        let counters = memory.get_counters();
         workers.release_phase(phase as usize)?;
-        workers.wait_for_counter(&memory.get_counters().busy_worker_count, || Ok(POLL_INTERVAL))?;
+        workers.wait_for_counter(&counters.busy_worker_count, || match &mut planned_fault {
+            Some(planned) => planned.poll(phase as u64, counters.write_bytes.load(Ordering::Relaxed), &mut fault),
+            None => Ok(POLL_INTERVAL),
+        })?;
         progress.inc(1);
         anyhow::Ok(())
     };
@@ -141,7 +185,7 @@ fn run_phases(pool: &Blocking<Pool>, pool_path: &Path, run: &Run, options: &Bloc
     run_phase(BlockPhase::Allocate)?;
     let restart = measure_phase(read_counts, 0.0, &mut || run_phase(BlockPhase::Read))?;
     run_phase(BlockPhase::Verify)?;
-    Ok(BlockReport { shape, verified_bytes: byte_count, process_count, checkpoint, restart })
+    Ok(BlockReport { shape, verified_bytes: byte_count, process_count, checkpoint, restart, fault })
 }
 
 /// The length is odd, so that no usual rank count or chunk size divides it.

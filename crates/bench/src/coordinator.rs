@@ -28,12 +28,7 @@ const DEFAULT_CONTAINER_COUNT_MAX: usize = 10_000;
 
 /// Replays `trace` against the pool of the pool file at `pool_path`. Failed operations and mismatches are counted in
 /// the report and printed to stderr. Workers are started as `bench worker` of the current executable. This blocks, and
-/// must not be called from an asynchronous task.
-pub fn replay_trace(trace: &Trace, pool_path: &Path, options: &ReplayOptions) -> Result<Report> {
-    replay_on_hosts(trace, pool_path, options, &HostOptions::default())?.context("a single host is host 0")
-}
-
-/// Runs this host's part of a replay. Returns the report on host 0 only.
+/// must not be called from an asynchronous task. Returns the report on host 0 only.
 pub(crate) fn replay_on_hosts(
     trace: &Trace,
     pool_path: &Path,
@@ -252,7 +247,7 @@ impl Coordinator<'_> {
             let write_bytes = counters.write_bytes.load(Ordering::Relaxed);
             running.progress.set_position(write_bytes + counters.read_bytes.load(Ordering::Relaxed));
             match &mut self.fault {
-                Some(fault) => fault.poll(write_bytes, &mut running.report),
+                Some(fault) => fault.poll(running.report.phase, write_bytes, &mut running.report.fault),
                 None => Ok(POLL_INTERVAL),
             }
         })

@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use epochstore_local_cluster::LocalCluster;
 
 use crate::options::ReplayOptions;
-use crate::report::PhaseReport;
 use crate::trace::{Row, Trace};
 use crate::usage::iter_running_servers;
 use crate::worker_pool::POLL_INTERVAL;
@@ -27,9 +26,22 @@ pub(crate) struct Fault {
 }
 
 impl Fault {
-    /// Returns the fault that `options` request, after checking that it can be injected.
+    /// Returns the fault that `options` request for the last write phase of `trace`.
     pub(crate) fn prepare(trace: &Trace, pool_path: &Path, options: &ReplayOptions) -> Result<Option<Self>> {
         let Some(fraction) = options.kill_at.or(options.pause_at) else { return Ok(None) };
+        let last_write_phase = trace.phases.iter().rfind(|(_, phase)| phase.rows.iter().any(Row::is_write));
+        let (&phase, rows) = last_write_phase.context("--kill-at and --pause-at need a trace with writes")?;
+        let phase_bytes = rows.rows.iter().filter(|row| row.is_write()).map(|row| u64::from(row.length)).sum();
+        Self::prepare_for_phase(pool_path, options, (phase, phase_bytes), fraction).map(Some)
+    }
+
+    /// Returns the fault at `fraction` of `phase_bytes`, after checking that it can be injected.
+    pub(crate) fn prepare_for_phase(
+        pool_path: &Path,
+        options: &ReplayOptions,
+        (phase, phase_bytes): (u64, u64),
+        fraction: f64,
+    ) -> Result<Self> {
         let cluster = LocalCluster::open_by_pool_file(pool_path)
             .context("--kill-at and --pause-at need the pool file in the directory that `cluster start` created")?;
         let running: Vec<_> = iter_running_servers(&cluster).map(|(index, _)| index).collect();
@@ -40,18 +52,15 @@ impl Fault {
         for victim in &victims {
             ensure!(running.contains(victim), "--victims names server {victim}, which is not running");
         }
-        let last_write_phase = trace.phases.iter().rfind(|(_, phase)| phase.rows.iter().any(Row::is_write));
-        let (&phase, rows) = last_write_phase.context("--kill-at and --pause-at need a trace with writes")?;
-        let phase_bytes = rows.rows.iter().filter(|row| row.is_write()).map(|row| u64::from(row.length)).sum();
         let threshold_bytes = (phase_bytes as f64 * fraction) as u64;
         let is_pause = options.kill_at.is_none();
-        Ok(Some(Self { cluster, victims, is_pause, phase, phase_bytes, threshold_bytes, is_injected: false }))
+        Ok(Self { cluster, victims, is_pause, phase, phase_bytes, threshold_bytes, is_injected: false })
     }
 
-    /// Injects the fault if it is due, given the acknowledged bytes of the phase that `report` is for. Returns the
-    /// longest time until the next call.
-    pub(crate) fn poll(&mut self, write_bytes: u64, report: &mut PhaseReport) -> Result<Duration> {
-        if self.is_injected || report.phase != self.phase {
+    /// Injects the fault if it is due, given the acknowledged bytes of `phase`, and then stores its `description`. Returns
+    /// the longest time until the next call.
+    pub(crate) fn poll(&mut self, phase: u64, write_bytes: u64, description: &mut Option<String>) -> Result<Duration> {
+        if self.is_injected || phase != self.phase {
             return Ok(POLL_INTERVAL);
         }
         if write_bytes >= self.threshold_bytes {
@@ -64,7 +73,7 @@ impl Fault {
             let verb = if self.is_pause { "paused" } else { "killed" };
             let victims = Vec::from_iter(self.victims.iter().map(usize::to_string)).join(",");
             let percent = 100.0 * write_bytes as f64 / self.phase_bytes as f64;
-            report.fault = Some(format!("{verb} server {victims} at {percent:.0}%"));
+            *description = Some(format!("{verb} server {victims} at {percent:.0}%"));
         }
         Ok(ARMED_POLL_INTERVAL)
     }

@@ -24,7 +24,6 @@ mod options;
 mod payload;
 mod report;
 mod shared_memory;
-mod standard_trace;
 mod trace;
 mod trace_parser;
 mod usage;
@@ -32,8 +31,4 @@ mod worker;
 mod worker_pool;
 
 pub use arguments::{BenchArguments, run_bench};
-pub use coordinator::replay_trace;
-pub use options::ReplayOptions;
-pub use report::{LatencySummary, PhaseReport, Report};
-pub use trace::Trace;
-pub use usage::ServerUsage;
+pub use blocks::{BlockOptions, BlockReport, measure_blocks};

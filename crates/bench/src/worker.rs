@@ -74,7 +74,7 @@ async fn run_phases(memory: &'static SharedMemory, process_index: u32) -> Result
         }
         ranks.join_all().await;
         if let Some(block_worker) = &mut block_worker {
-            block_worker.run_phase(BlockPhase::ALL[phase_index]).await?;
+            block_worker.run_phase(BlockPhase::ALL[phase_index], &counters.write_bytes).await?;
         }
         counters.cpu_nanoseconds.fetch_add(read_clock(ClockId::ProcessCPUTime) - cpu_start, Ordering::Relaxed);
         count_down(&counters.busy_worker_count, 1);

@@ -165,7 +165,8 @@ fn files_of_pool_create_give_a_working_pool() {
 fn demo_verifies_its_data_and_cleans_up() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let summary = Shell(directory.path()).get_text("demo --servers 7 --ranks 16 --bytes 16MiB --dir .");
-    assert!(summary.contains("16777216 bytes verified, 0 mismatches, 0 errors"), "{summary}");
+    assert!(summary.contains(&format!("[161, 161, 161]: {} bytes verified", 4 * 161 * 161 * 161)), "{summary}");
+    assert!(summary.contains("restart: 11 ranks") && summary.contains("killed server 3"), "{summary}");
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 
