@@ -15,6 +15,9 @@ the kernel refuses by itself, and the mount applies the move before it answers t
 **`..`.** With `default_permissions` and an attribute timeout of 0, the kernel sends a `getattr` before each step from a directory. The mount reads the directory's parent,
 and applies a move before it replies. After 1 s it returns `ESTALE`, because the caller may hold a lock that the move needs. Permission bits are therefore always enforced.
 
+The kernel then also sends a `getattr` between the lookup or creation of a file and its open. At first that failed after a removal by another host, and the repetition
+applied 967 of 2,379 creations twice. A creation now answers it without a request, and a lookup supplies the last attributes of a removed file.
+
 **`getcwd`** sends no request. A directory's rename puts one of 64 keys. A mount reads them in one request per second, checks the cached directories of a changed
 key, and looks up the new path of each that has moved, which moves it in the kernel.
 

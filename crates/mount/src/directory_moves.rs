@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use epochstore_client::Epoch;
 use epochstore_files::FileError;
-use fuser::{Errno, FileAttr};
+use fuser::{Errno, FileAttr, INodeNo};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -84,14 +84,14 @@ impl MountState {
 
     /// Returns the attributes of a directory once the kernel has it below its current parent. The kernel requests them
     /// before each step from that directory, so `..` is right, or the call fails with `ESTALE`.
-    pub(crate) async fn read_attributes_after_move(&self, inode: &Inode) -> Result<FileAttr, Errno> {
+    pub(crate) async fn read_attributes_after_move(&self, inode: &Inode, id: INodeNo) -> Result<FileAttr, Errno> {
         let mut deadline = None;
         loop {
             let parent = match self.file_system.read_parent(inode.node).await {
                 Err(FileError::Removed(_)) => return self.get_removed_directory_attributes(inode).ok_or(Errno::ESTALE),
                 result => result.map_err(report_error)?,
             };
-            if !inode.location.lock().record_parent(parent) {
+            if !inode.location.lock().record_parent(parent, id) {
                 return self.get_cached_attributes(inode).await;
             }
             // After `ESTALE` the kernel releases the caller's locks, and repeats the call once.

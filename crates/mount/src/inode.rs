@@ -18,6 +18,7 @@ use crate::kernel_size::KernelSize;
 use crate::locations::Location;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
+use crate::permission_checks::FileOrigin;
 use crate::permissions::clear_set_id_bits;
 use crate::read_calls::PartialRead;
 use crate::state::{print_error, report_error};
@@ -35,6 +36,8 @@ pub(crate) struct Inode {
     pub(crate) location: Mutex<Location>,
     /// The result of the last creation or read of attributes.
     pub(crate) observed_node: Mutex<Option<ObservedNode>>,
+    /// The threads, by id, that have found this file and have not requested its attributes since.
+    pub(crate) pending_checks: Mutex<HashMap<u32, FileOrigin>>,
     /// Shared during an open, and exclusive during a commit that destroys the file.
     pub(crate) destruction_lock: Arc<tokio::sync::RwLock<()>>,
     /// The latest attributes, with the time of their read.
@@ -90,6 +93,7 @@ impl Inode {
             node,
             location: Mutex::default(),
             observed_node: Mutex::default(),
+            pending_checks: Mutex::default(),
             destruction_lock: Arc::default(),
             attributes: Mutex::default(),
             notifier,

@@ -15,6 +15,7 @@ mod notifications;
 mod operations;
 mod own_lookups;
 mod page_cache;
+mod permission_checks;
 mod permissions;
 mod read_calls;
 mod size_updates;

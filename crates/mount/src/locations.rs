@@ -22,6 +22,8 @@ pub(crate) struct Location {
     pub(crate) replacement_id: Option<INodeNo>,
     /// Whether the kernel may still have this directory at a former location.
     pub(crate) has_unconfirmed_move: bool,
+    /// An id that the kernel has only ever had at this location.
+    unmoved_id: Option<INodeNo>,
     /// Whether this mount has removed this directory here.
     pub(crate) is_removed: bool,
 }
@@ -35,6 +37,7 @@ impl Default for Location {
             name: OsString::new(),
             replacement_id: None,
             has_unconfirmed_move: false,
+            unmoved_id: None,
             is_removed: false,
         }
     }
@@ -46,10 +49,12 @@ impl Location {
         (self.parent_id, self.parent, self.name, self.is_removed) = (parent_id, parent, name.into(), false);
     }
 
-    /// Records the stored parent of a directory, and returns whether the kernel may have it at a former location.
-    pub(crate) fn record_parent(&mut self, parent: Option<Node>) -> bool {
-        self.has_unconfirmed_move |= parent != Some(self.parent);
-        self.has_unconfirmed_move
+    /// Records the stored parent of a directory, and returns whether the kernel may have `id` at a former location.
+    pub(crate) fn record_parent(&mut self, parent: Option<Node>, id: INodeNo) -> bool {
+        if parent != Some(self.parent) {
+            (self.has_unconfirmed_move, self.unmoved_id) = (true, None);
+        }
+        self.has_unconfirmed_move && self.unmoved_id != Some(id)
     }
 
     /// Records the result of a lookup. `may_be_rename_target` is whether the caller's previous lookup has found the same
@@ -72,9 +77,16 @@ impl Location {
             has_moved
         };
         if needs_new_id {
-            self.replacement_id = Some(allocate_id());
+            self.replace_id(allocate_id());
+        } else if has_moved {
+            self.unmoved_id = None;
         }
         self.set_name((parent_id, parent), name);
+    }
+
+    /// Makes the current lookup and later ones report `id`.
+    pub(crate) fn replace_id(&mut self, id: INodeNo) {
+        (self.replacement_id, self.unmoved_id) = (Some(id), Some(id));
     }
 
     /// Makes lookups report a file's inode number again, after a request for `id`. The kernel can only have cached that

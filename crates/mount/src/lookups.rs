@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::inode::Inode;
 use crate::own_lookups::is_own_thread;
+use crate::permission_checks::FileOrigin;
 use crate::state::{InodeReference, MountState, report_error};
 
 /// Upper bound of the times that a call follows a name which other hosts keep replacing.
@@ -122,7 +123,7 @@ impl MountState {
                 location.record_lookup(node.get_kind(), (parent_id, parent), name, may_be_rename_target, allocate_id);
                 if immovable_directory == Some(node) {
                     // This repetition of a rename already holds the lock that prevents the move.
-                    location.replacement_id = Some(allocate_id());
+                    location.replace_id(allocate_id());
                 }
                 location.replacement_id
             };
@@ -136,6 +137,8 @@ impl MountState {
             if is_directory {
                 let lookup = Lookup { time: Instant::now(), parent, name: name.into(), inode };
                 history.last_lookups.lock().insert(thread_id, lookup);
+            } else {
+                inode.pending_checks.lock().insert(thread_id, FileOrigin::Lookup);
             }
             return Ok((attributes, reference));
         }

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochstore_files::{AttributeChanges, Creator, DirectoryEntry, File, FileError, NAME_BYTES_MAX, NewNode, Node};
+use epochstore_files::{
+    AttributeChanges, Creator, DirectoryEntry, File, FileError, NAME_BYTES_MAX, NewNode, Node, NodeKind,
+};
 use epochstore_stripe::Buffer;
 use fuser::asynchronous::{
     AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, ReadResponse,
@@ -32,6 +34,7 @@ use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_cancellable, run_query, wait_for_interruption};
 use crate::lookups::LOOKUP_ATTEMPT_COUNT_MAX;
 use crate::own_lookups::is_own_thread;
+use crate::permission_checks::FileOrigin;
 use crate::permissions::clear_set_id_bits;
 use crate::state::{
     InodeReference, MountState, TRANSFER_BYTES, convert_kind, is_subdirectory, print_error, report_error,
@@ -78,6 +81,7 @@ impl Operations {
                 Some(flags) => {
                     let file = file_system.open_observed_node(&observed, true).map_err(report_error)?;
                     file.record_empty_state(read_time.into());
+                    inode.pending_checks.lock().insert(context.pid(), FileOrigin::Creation);
                     Some(self.open_descriptor(context, &inode, file, flags).await?)
                 }
                 None => None,
@@ -138,6 +142,7 @@ impl Operations {
         }
         let descriptor =
             run_cancellable(context, repetition, self.open_inode(context, &inode, flags, || false)).await?;
+        inode.pending_checks.lock().insert(context.pid(), FileOrigin::Creation);
         Ok((build_entry(attributes, reference), descriptor))
     }
 
@@ -271,7 +276,10 @@ impl AsyncFilesystem for Operations {
         let inode = self.state.get_inode(number)?;
         let may_have_moved = is_subdirectory(inode.node) && !self.state.is_snapshot() && !is_own_thread(context.pid());
         let attributes = match number == inode.get_number() {
-            _ if may_have_moved => run_query(context, self.state.read_attributes_after_move(&inode)).await?,
+            _ if may_have_moved => run_query(context, self.state.read_attributes_after_move(&inode, number)).await?,
+            _ if handle.is_none() && inode.node.get_kind() != NodeKind::Directory => {
+                self.state.read_file_attributes(context, &inode).await?
+            }
             true => run_query(context, self.state.read_attributes(&inode)).await?,
             // This request follows every lookup of a replacement id.
             false => run_query(context, self.state.get_cached_attributes(&inode)).await?,
