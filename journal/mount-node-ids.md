@@ -17,6 +17,7 @@ and applies a move before it replies. After 1 s it returns `ESTALE`, because the
 
 The kernel then also sends a `getattr` between the lookup or creation of a file and its open. At first that failed after a removal by another host, and the repetition
 applied 967 of 2,379 creations twice. A creation now answers it without a request, and a lookup supplies the last attributes of a removed file.
+The longer call also exposed that a failed revalidation was taken for the end of a repeated open (9 of 1,701 opens).
 
 **`getcwd`** sends no request. A directory's rename puts one of 64 keys. A mount reads them in one request per second, checks the cached directories of a changed
 key, and looks up the new path of each that has moved, which moves it in the kernel.

@@ -35,8 +35,9 @@ pub(crate) struct LookupHistory {
 /// An open that has returned `ESTALE`, and whose repetition has not followed.
 struct StaleOpen {
     time: Instant,
-    /// Whether a lookup has failed since. That ends the repetition, unless it goes on to create the file.
-    has_failed_lookup: bool,
+    /// The lookups that have failed since. The first may only have revalidated a cached name, which the kernel then looks
+    /// up again. The second ends the repetition, unless it goes on to create the file.
+    failed_lookup_count: usize,
 }
 
 struct Lookup {
@@ -50,16 +51,17 @@ impl LookupHistory {
     /// Returns whether `ESTALE` may make the kernel repeat this thread's open. It does so only once.
     pub(crate) fn request_open_retry(&self, thread_id: u32, is_creation: bool) -> bool {
         let mut stale_opens = self.stale_opens.lock();
-        let is_repetition = stale_opens.remove(&thread_id).is_some_and(|open| is_creation || !open.has_failed_lookup);
+        let is_repetition =
+            stale_opens.remove(&thread_id).is_some_and(|open| is_creation || open.failed_lookup_count < 2);
         if !is_repetition {
-            stale_opens.insert(thread_id, StaleOpen { time: Instant::now(), has_failed_lookup: false });
+            stale_opens.insert(thread_id, StaleOpen { time: Instant::now(), failed_lookup_count: 0 });
         }
         !is_repetition
     }
 
     /// Returns whether this thread's lookups belong to the repetition of an open, and so not to a rename.
     fn is_repeating_open(&self, thread_id: u32) -> bool {
-        thread_id != 0 && self.stale_opens.lock().get(&thread_id).is_some_and(|open| !open.has_failed_lookup)
+        thread_id != 0 && self.stale_opens.lock().get(&thread_id).is_some_and(|open| open.failed_lookup_count == 0)
     }
 
     pub(crate) async fn wait_for_running_lookups(&self) {
@@ -68,7 +70,7 @@ impl LookupHistory {
     }
 
     fn record_failed_lookup(&self, thread_id: u32) {
-        self.stale_opens.lock().entry(thread_id).and_modify(|open| open.has_failed_lookup = true);
+        self.stale_opens.lock().entry(thread_id).and_modify(|open| open.failed_lookup_count += 1);
     }
 
     pub(crate) fn finish_open(&self, context: &RequestContext) {
@@ -151,13 +153,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn failed_lookup_ends_the_repetition_of_an_open_but_not_of_a_creation() {
+    fn second_failed_lookup_ends_the_repetition_of_an_open_but_not_of_a_creation() {
         let history = LookupHistory::default();
         assert!(history.request_open_retry(1, false));
         history.record_failed_lookup(1);
+        history.record_failed_lookup(1);
         assert!(history.request_open_retry(1, false));
+        history.record_failed_lookup(1);
         assert!(!history.request_open_retry(1, false));
         assert!(history.request_open_retry(1, true));
+        history.record_failed_lookup(1);
         history.record_failed_lookup(1);
         assert!(!history.request_open_retry(1, true));
     }
