@@ -24,7 +24,7 @@ pub(crate) struct Location {
     pub(crate) has_unconfirmed_move: bool,
     /// An id that the kernel has only ever had at this location.
     unmoved_id: Option<INodeNo>,
-    /// Whether this mount has removed this directory here.
+    /// Whether this mount has removed the node here.
     pub(crate) is_removed: bool,
 }
 

@@ -35,9 +35,19 @@ pub(crate) struct LookupHistory {
 /// An open that has returned `ESTALE`, and whose repetition has not followed.
 struct StaleOpen {
     time: Instant,
-    /// The lookups that have failed since. The first may only have revalidated a cached name, which the kernel then looks
-    /// up again. The second ends the repetition, unless it goes on to create the file.
+    /// The lookups that have failed since.
     failed_lookup_count: usize,
+}
+
+/// Why an open needs a repetition.
+#[derive(Clone, Copy)]
+pub(crate) enum RetryCause {
+    /// A change through this mount. A failed lookup ends the repetition.
+    LocalChange,
+    /// The kernel still caches the name, so the first failed lookup only revalidates it, and the next may find a new file.
+    RemoteRemoval,
+    /// Failed lookups precede every creation.
+    RemoteCreation,
 }
 
 struct Lookup {
@@ -49,10 +59,15 @@ struct Lookup {
 
 impl LookupHistory {
     /// Returns whether `ESTALE` may make the kernel repeat this thread's open. It does so only once.
-    pub(crate) fn request_open_retry(&self, thread_id: u32, is_creation: bool) -> bool {
+    pub(crate) fn request_open_retry(&self, thread_id: u32, cause: RetryCause) -> bool {
+        let failed_lookup_count_max = match cause {
+            RetryCause::LocalChange => 0,
+            RetryCause::RemoteRemoval => 1,
+            RetryCause::RemoteCreation => usize::MAX,
+        };
         let mut stale_opens = self.stale_opens.lock();
         let is_repetition =
-            stale_opens.remove(&thread_id).is_some_and(|open| is_creation || open.failed_lookup_count < 2);
+            stale_opens.remove(&thread_id).is_some_and(|open| open.failed_lookup_count <= failed_lookup_count_max);
         if !is_repetition {
             stale_opens.insert(thread_id, StaleOpen { time: Instant::now(), failed_lookup_count: 0 });
         }
@@ -153,17 +168,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn second_failed_lookup_ends_the_repetition_of_an_open_but_not_of_a_creation() {
-        let history = LookupHistory::default();
-        assert!(history.request_open_retry(1, false));
-        history.record_failed_lookup(1);
-        history.record_failed_lookup(1);
-        assert!(history.request_open_retry(1, false));
-        history.record_failed_lookup(1);
-        assert!(!history.request_open_retry(1, false));
-        assert!(history.request_open_retry(1, true));
-        history.record_failed_lookup(1);
-        history.record_failed_lookup(1);
-        assert!(!history.request_open_retry(1, true));
+    fn failed_lookup_ends_the_repetition_of_an_open_but_not_of_a_creation() {
+        use RetryCause::{LocalChange, RemoteCreation, RemoteRemoval};
+        for (cause, expected) in
+            [(LocalChange, [false, true, true]), (RemoteRemoval, [false, false, true]), (RemoteCreation, [false; 3])]
+        {
+            let may_retry = [0, 1, 2].map(|failed_lookup_count| {
+                let history = LookupHistory::default();
+                assert!(history.request_open_retry(1, cause));
+                (0..failed_lookup_count).for_each(|_| history.record_failed_lookup(1));
+                history.request_open_retry(1, cause)
+            });
+            assert_eq!(may_retry, expected);
+        }
     }
 }

@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use crate::caller::{find_write_call, is_truncation_call};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_cancellable, run_query, wait_for_interruption};
-use crate::lookups::LOOKUP_ATTEMPT_COUNT_MAX;
+use crate::lookups::{LOOKUP_ATTEMPT_COUNT_MAX, RetryCause};
 use crate::own_lookups::is_own_thread;
 use crate::permission_checks::FileOrigin;
 use crate::permissions::clear_set_id_bits;
@@ -218,7 +218,7 @@ impl Operations {
             let unlinked = result.map_err(report_error)?;
             let removed = removed.into_inner();
             if let Some(Ok(inode)) = removed.map(|node| state.get_inode(INodeNo(node.get_inode_number()))) {
-                inode.location.lock().is_removed = is_directory;
+                inode.location.lock().is_removed = true;
             }
             target.into_iter().chain(removed).for_each(|node| state.replace_directory_id(node));
             if let Some(node) = unlinked {
@@ -501,7 +501,9 @@ impl AsyncFilesystem for Operations {
                 result => return result.map(|(entry, descriptor)| (entry, descriptor.expect("flags were passed"))),
             }
             // Another host was first. The kernel repeats the lookup once, and opens that file with its permission checks.
-            if attempt_index == 0 && self.state.lookup_history.request_open_retry(context.pid(), true) {
+            if attempt_index == 0
+                && self.state.lookup_history.request_open_retry(context.pid(), RetryCause::RemoteCreation)
+            {
                 break;
             }
             match self.open_existing_file(context, parent, name, flags).await {
@@ -517,7 +519,7 @@ impl AsyncFilesystem for Operations {
         if number != inode.get_number() {
             // The kernel repeats the call with the inode that has the file's locks and pages.
             inode.location.lock().retire_id(number);
-            self.state.lookup_history.request_open_retry(context.pid(), false);
+            self.state.lookup_history.request_open_retry(context.pid(), RetryCause::LocalChange);
             return Err(Errno::ESTALE);
         }
         let open = async {
@@ -532,7 +534,9 @@ impl AsyncFilesystem for Operations {
                 inode.store_size(|| false).await;
             }
             self.open_inode(context, &inode, flags, || {
-                self.state.lookup_history.request_open_retry(context.pid(), false)
+                let cause =
+                    if inode.location.lock().is_removed { RetryCause::LocalChange } else { RetryCause::RemoteRemoval };
+                self.state.lookup_history.request_open_retry(context.pid(), cause)
             })
             .await
         };
