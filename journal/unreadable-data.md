@@ -34,6 +34,24 @@ servers are marked down. It runs beside the verification of the candidate, and a
 Three servers are also absent for a moment during a pool's start or a short partition. Failing at once would abort checkpoints that
 are intact a second later, so the commit waits for its timeout first.
 
+## Holders that are not yet compared
+
+A leader drops a restarted holder's damage records, because the new instance may have another disk, and compares it with the index. The
+first version counted that holder as intact meanwhile, so a known loss disappeared: 5 of 146 commands succeeded during five restarts. A
+new leader has no records at all.
+
+| option | why not |
+|---|---|
+| Keep the records until the comparison replaces them. | It hides a loss that the restart itself has caused, and does nothing for a new leader. |
+| Wait whenever the result depends on an uncompared holder. | After a failover that is all 18, so one failed server would delay a commit by a scan of the index. |
+| Only the command waits. | A commit would still miss three disks that were emptied during its checkpoint. |
+| The search names a map version from which its data dates. | Chosen. |
+
+A holder whose map entry is older than the attempt has run since it gave its receipts, so a commit need not wait for its first comparison.
+Every other uncompared holder counts as possibly lost, and the leader answers `VerificationPending` if those could make a stripe unreadable.
+That takes three servers of one stripe. The command names version 0, and trusts none.
+
 ## Limits
 
-The answer is what the pool knows. Corruption that nothing has read, and a failure after the check, are not in it.
+The answer is what the pool knows. Corruption that nothing has read, and a failure after the check, are not in it. Nor does a commit
+find an inherited incremental variable's loss from before its attempt, if the group's leader is new and still comparing.

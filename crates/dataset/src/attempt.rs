@@ -77,6 +77,7 @@ impl Run {
             creation_epoch: Epoch::ZERO,
             restored_version,
             cold_start_branch: self.get_container().get_pool().get_session().get_cold_start_branch(),
+            map_version: self.get_container().get_pool().get_session().get_placement().get_map().version,
             is_shared: false.into(),
             writer_count: 1.into(),
             inherited_arrays: ArraySources::new(),

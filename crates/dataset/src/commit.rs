@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
-use epochstore_protocol::{CatalogVersion, RunMarker};
+use epochstore_protocol::{CatalogVersion, MapVersion, RunMarker};
 use futures::{FutureExt, TryFutureExt};
 
 use crate::attempt_record::{
@@ -47,6 +47,8 @@ pub(crate) struct Ownership {
     pub(crate) restored_version: Option<CatalogVersion>,
     /// That of the pool's last start at the beginning.
     pub(crate) cold_start_branch: Option<u64>,
+    /// That of the pool map at the beginning.
+    pub(crate) map_version: MapVersion,
     /// Whether the handle was exported.
     pub(crate) is_shared: AtomicBool,
     /// The least count of writers that must close, this process included, or [`UNKNOWN_WRITER_COUNT`].
@@ -144,7 +146,7 @@ impl Ownership {
         writers.remove_object().await?;
         lifecycle.wait_until(|state| state.try_start_verification(self.attempt)).await;
         // The round above has ended, so the pool knows of every server that failed before it.
-        let readability = Box::pin(verify_readable(container, self.attempt, &candidate));
+        let readability = Box::pin(verify_readable(container, self.attempt, self.map_version, &candidate));
         tokio::try_join!(self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT), readability)?;
         self.verify_no_accepted_loss()?;
         let promotion = container.promote_candidate(&candidate, self.attempt.into()).await;

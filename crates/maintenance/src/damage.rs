@@ -34,6 +34,8 @@ pub(crate) enum Obstacle {
 #[derive(Default)]
 pub(crate) struct DamageTable {
     verified: BTreeMap<ServerId, Incarnation>,
+    /// The holders whose repeated comparison has begun and not finished.
+    recompared_holders: BTreeSet<ServerId>,
     /// The holders that have lost or regained a device since their last comparison began.
     changed_holders: BTreeSet<ServerId>,
     /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
@@ -54,15 +56,25 @@ impl DamageTable {
         self.verified.get(&holder.server) == Some(&holder.incarnation) && !self.changed_holders.contains(&holder.server)
     }
 
+    /// Returns whether this leader knows that the unverified `server` has restarted, or lost or regained a device.
+    pub fn is_outdated(&self, server: ServerId) -> bool {
+        self.verified.contains_key(&server)
+            || self.changed_holders.contains(&server)
+            || self.recompared_holders.contains(&server)
+    }
+
     pub fn invalidate_verification(&mut self, server: ServerId) {
         self.changed_holders.insert(server);
     }
 
     /// Forgets what was known about `server`, whose new instance may have another disk. It reports its known damage again.
     pub fn begin_verification(&mut self, server: ServerId) {
+        let was_damaged = self.possibly_damaged_holders.remove(&server);
+        if was_damaged || self.is_outdated(server) {
+            self.recompared_holders.insert(server);
+        }
         self.verified.remove(&server);
         self.changed_holders.remove(&server);
-        self.possibly_damaged_holders.remove(&server);
         self.damaged_holders.retain(|_, holders| {
             holders.retain(|holder| *holder != server);
             !holders.is_empty()
@@ -71,6 +83,7 @@ impl DamageTable {
 
     pub fn finish_verification(&mut self, holder: ServerInstance) {
         self.verified.insert(holder.server, holder.incarnation);
+        self.recompared_holders.remove(&holder.server);
     }
 
     /// Records that `holder` lacks its fragment of `stripe`. Returns whether that is new.
@@ -186,6 +199,20 @@ mod tests {
         assert_eq!(table.count_reported_fragments_max(create_placement(5, &[]).get_map()), 1);
         table.resume_reports();
         assert_eq!(table.list_reports(), [(ContainerId(1), fragment)]);
+    }
+
+    #[test]
+    fn a_holder_is_outdated_during_every_comparison_but_its_first() {
+        let (mut table, server) = (DamageTable::default(), ServerId(4));
+        for (incarnation, expected) in [(1, false), (2, true)] {
+            let holder = ServerInstance { server, incarnation: Incarnation(incarnation) };
+            for _ in 0..2 {
+                assert_eq!((table.is_verified(holder), table.is_outdated(server)), (false, expected));
+                table.begin_verification(server);
+            }
+            table.finish_verification(holder);
+            assert!(table.is_verified(holder));
+        }
     }
 
     #[test]

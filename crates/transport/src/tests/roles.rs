@@ -22,7 +22,12 @@ fn list_requests() -> Vec<(Level, Request)> {
     let id = CommitId { generation: Generation(1), client: 1, sequence: 1 };
     let commit = Commit { id, completed_below: 0, container, minimum_epoch: epoch, fence_token: None, parts: vec![] };
     let read = GroupRequest::Read { container, epoch: ReadEpoch::Issued(epoch), query: Query::Values(vec![]) };
-    let search = epochstore_protocol::UnreadableSearch { container, epochs: vec![epoch], cursor: None };
+    let search = epochstore_protocol::UnreadableSearch {
+        container,
+        epochs: vec![epoch],
+        trusted_version: epochstore_protocol::MapVersion(0),
+        cursor: None,
+    };
     let rebuilt_copy = CopyId { fragment: FRAGMENT, generation: Generation(99) };
     let (short, long) = (Duration::from_secs(60), Duration::MAX);
     let record = |lifetime| PoolRequest::RecordSnapshot { token, container, name: name(), epoch, lifetime };
