@@ -69,6 +69,7 @@ fn repeat_transfers(disk: &Disk, cause: SlowCause, on_transfer: &mut dyn FnMut(u
             let operation_count =
                 1 + crate::limited_device::SYNC_OPERATION_COUNT * u32::from(cause != SlowCause::ReadRate);
             crate::limited_device::sleep_until(device.schedule_transfer(buffer.len(), operation_count));
+            std::thread::sleep(disk.modelled_sync_latency * u32::from(cause != SlowCause::ReadRate));
         }
         *disk.speed.probing_time.lock() = None;
         if !on_transfer(buffer.len()) {
