@@ -21,7 +21,7 @@ The new evidence is a fragment's *home*, the server on which the placement puts 
 | Never exit because of fragments | Not built. `status` would be the only sign of exchanged disks while their data is unreadable. |
 
 **Limits.** The majorities are over samples of 2,048 copies per container and group. A server's own disk stays read-only until `--adopt` if it has no needed fragment and
-was written between two extensions or exclusions. A rebuilt server's disk has the same fragments as that of its only substitute, which accepts it in exchange for its own. A disk without fragments is accepted by any server that all its replicas name.
+was written between two extensions or exclusions, or if it was mostly written in place of one absent server. A disk without fragments is accepted by any server that all its replicas name.
 
 In 12 upgrades of format 3 pools with 6 to 20 servers and 2 or 4 disks each, after a failure, an exclusion, an extension, a replaced disk, the deletion of all data or no change, all data was readable and no server exited.
 One disk, in an extended pool, was still unverified after 15 s.
@@ -34,3 +34,7 @@ first placement and from that without exclusions, and the counts of all servers 
 | In an extended pool, a rebuilt server refused its own disk if a substitute had lost one (`extended_pool_refuses_own_disk`) | 2 of 2 runs | 0 of 3 |
 | One of several substitutes adopted a rebuilt server's disk, because it needed a few fragments and nobody lacked the others (`substitute_adopts_foreign_disk`) | 2 of 2 | 0 of 3 |
 | After an exclusion, the neighbour adopted a disk with about five fragments (`unverified_disk_is_read_only`) | 2 of 2 | 2 of 11; 0 of 13 once a tie of homes also prevents it |
+
+**A need does not prove a rebuilt server's only substitute.** The index names that substitute for every fragment on the rebuilt server's disk, and does not record
+the relocation (`only_substitute_adopts_foreign_disk`). Refusing every disk with another home would also refuse an own disk whose few homes an exclusion has shifted
+to a neighbour. But a neighbour holds another fragment of the same stripes, and a rebuilt server holds none. So needed copies count only if their home does.

@@ -18,6 +18,10 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*")}
 
 
+def count_nonzero_bytes(directory: Path) -> int:
+    return sum(len(contents) - contents.count(0) for contents in read_files(directory).values())
+
+
 def list_unverified_directories(servers):
     devices = [device for server in servers.get_status()["servers"] for device in server["devices"]]
     return [Path(device["directory"]) for device in devices if device["state"] == "unverified"]
@@ -29,6 +33,9 @@ def check_behaviour(pool):
     servers.run_command("cluster", "start", "--dir", pool.directory, *options)
     servers.run_command("container", "create", "run", "--redundancy", "2+2")
     servers.run_command("put", "run/array", "-", input=contents)
+    # A hash chooses each fragment's disk, and any server accepts one without fragments.
+    while count_nonzero_bytes(servers.list_directories(EXCLUDED_INDEX)[1]) < MIB // 8:
+        servers.run_command("put", "run/array", "-", input=contents)
     pool.kill_server(EXCLUDED_INDEX)
     servers.run_command("pool", "exclude", servers.load_configuration(EXCLUDED_INDEX)["listen"])
     servers.run_command("wait", "--timeout", 90)

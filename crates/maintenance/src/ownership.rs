@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_placement::{HomeCounts, HomePlacement};
-use epochstore_protocol::{Catalog, CopyId, Generation, Result, ServerId, ServerInstance, StripeScope};
+use epochstore_protocol::{
+    Catalog, CopyId, FragmentId, Generation, MEMBER_COUNT_MAX, Result, ServerId, ServerInstance, StripeScope,
+};
 use epochstore_session::Session;
 use epochstore_storage::Target;
 use futures::future::try_join_all;
@@ -38,7 +40,7 @@ struct Evidence {
     homes: Vec<ServerId>,
     /// A group's index assigns them to some server, their holder.
     referenced_count: usize,
-    /// This server is their holder, and has no other copy.
+    /// This server is their holder, and has no other copy. They cannot be the originals of a rebuilt server.
     needed_count: usize,
     /// Another server is their holder, and lacks them or does not answer.
     contested_count: usize,
@@ -183,6 +185,10 @@ impl<'a> OwnerCheck<'a> {
         let has_other_home = has_possible_other_home(self.server, sample.len(), &homes);
         while evidence.referenced_count == 0 && !batch.is_empty() && !is_deleted {
             evidence = self.collect_own_evidence(target, scope, &batch).await?;
+            // The index does not record whether this server got the fragments from their writer or from a rebuild.
+            if evidence.needed_count > 0 && has_other_home && self.has_replaced_home(scope, &batch, &homes).await? {
+                evidence.needed_count = 0;
+            }
             if 2 * evidence.needed_count > batch.len() && !has_other_home {
                 break;
             }
@@ -198,6 +204,25 @@ impl<'a> OwnerCheck<'a> {
             homes.extend(list_homes(true));
         }
         Ok(Evidence { sample_count: sample.len(), homes, ..evidence })
+    }
+
+    /// Returns whether one of the most frequent other `homes` holds no fragment of the stripes of `copies`, as after its rebuild.
+    async fn has_replaced_home(&self, scope: StripeScope, copies: &[CopyId], homes: &[ServerId]) -> Result<bool> {
+        let list_siblings = |copy: &CopyId| {
+            let copy = *copy;
+            (0..MEMBER_COUNT_MAX as u8)
+                .map(move |index| CopyId { fragment: FragmentId { index, ..copy.fragment }, ..copy })
+        };
+        let siblings = Vec::from_iter(copies.iter().flat_map(list_siblings).take(BATCH_COUNT_MAX.get_default()));
+        let count_copies = |server: ServerId| homes.iter().filter(|&&home| home == server).count();
+        let others = BTreeSet::from_iter(homes.iter().copied().filter(|&home| home != self.server));
+        let count_max = others.iter().map(|&home| count_copies(home)).max();
+        for home in others.into_iter().filter(|&home| Some(count_copies(home)) == count_max) {
+            if self.select_referenced_copies(scope, home, &siblings).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// After a rebuild, this server can be the holder of a foreign target's fragments. It then has newer copies of them.
