@@ -22,7 +22,7 @@ const MOVE_COUNT_FILE_NAME: &str = "move-count";
 /// The files of a node, each of which can have a spare. Other entries are never read, copied or deleted. `identity` is
 /// last, because a start prefers a directory that has it. Only disk format 5 wrote and read `run-marker`.
 const FILE_NAMES: &[&str] =
-    &["raft-log", "disk-probe", PROBE_FILE_NAME, MOVE_COUNT_FILE_NAME, "run-marker", "identity"];
+    &["raft-log", "disk-probe", PROBE_FILE_NAME, MOVE_COUNT_FILE_NAME, "run-marker", "clean-stop", "identity"];
 
 #[derive(Clone)]
 pub(crate) struct DirectoryLocation {

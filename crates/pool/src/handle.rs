@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
 use crate::directory::{NodeDirectory, read_move_count};
-use crate::node::Node;
+use crate::node::{Node, run_with_timeout};
 use crate::raft::{LOG_FILE_NAME, Voter};
 use crate::speed::{SpeedSource, monitor_speed};
 use crate::{Caller, DirectoryHistory, StoredData, forwarding, registration};
@@ -27,6 +27,8 @@ const BLOCKING_THREAD_COUNT_MAX: usize = 64;
 const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
 /// How long a stopping node waits for a file write.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the record of a clean stop may take. Without it, the stop counts as a crash.
+const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The parameters of a [`PoolNode`].
 pub struct PoolNodeOptions {
@@ -201,6 +203,12 @@ impl PoolNode {
     /// Returns once the catalog has every change that was committed before the call, or `Unavailable` after some seconds.
     pub async fn synchronize_catalog(&self) -> Result<()> {
         self.run_task(|node| async move { forwarding::synchronize_catalog(&node).await }).await
+    }
+
+    /// Stops this server's voter, and records that for the next start. The process must then exit.
+    pub async fn stop_cleanly(&self) -> Result<()> {
+        let stop_voter = |node: Arc<Node>| async move { node.voter.stop_voter(&node).await };
+        run_with_timeout(CLEAN_STOP_TIMEOUT, self.run_task(stop_voter)).await
     }
 
     /// Fails with `Unavailable` if the catalog may lack a revocation that has been reported as complete.

@@ -158,7 +158,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
             never = devices.delete_duplicates() => Ok(never),
         }
     };
-    tokio::select! {
+    let result = tokio::select! {
         Err(error) = start_data_plane => Err(error.into()),
         error = devices.monitor_health(&node) => Err(error.into()),
         never = devices.move_pool_files(&node, pool_device_index) => match never {},
@@ -166,5 +166,11 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         error = node.wait_for_failure() => Err(error.into()),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
+    };
+    if result.is_ok()
+        && let Err(error) = node.stop_cleanly().await
+    {
+        tracing::warn!(%error, "cannot record the clean stop");
     }
+    result
 }

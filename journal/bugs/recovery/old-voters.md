@@ -29,7 +29,7 @@ The same holds for one marked voter, two old disks and two missing voters. `old_
 **Cost.** A snapshot, checkpoint or failover waits for the slowest of five voters instead of the third, and up to 2 s once for a silent
 one. A slow voter is therefore replaced. Each server rewrites its catalog up to 3 s after such a change. Not measured.
 A pool of five whose servers crash one after another marks the first two, and needs the other three to start.
-So does a [clean stop](sequential-stop.md).
+After a [clean stop](sequential-stop.md) it needs two of those.
 
 **Tests.** `nodes: old_state::`, `pool_service_files_that_are_older_than_the_indexes_need_consent`, and the cases `old_voters_lose_container`, `one_old_disk_revives_replaced_voters`,
 `deposed_leader_log_revives_old_voters`, `recover_accepts_deposed_leader_log`, `stale_voter_converts_minority`,

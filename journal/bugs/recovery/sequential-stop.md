@@ -10,8 +10,16 @@
 current. But every disk that is detached after a clean stop keeps that marker. Another tester booted one server from its former disk, and the pool
 lost an acknowledged container. That is worse than a refused start.
 
-**Why it stays open.** After a sequential stop, the four disks equal bit for bit those of a pool whose last three servers ran again, and of
-which two returned with their earlier disks. Any rule that starts the first pool loses data silently in the second. So the operator decides, with
-`pool recover --accept-loss`. Not marking a stopped server down was rejected, because it delays every failover of a rolling restart.
+**Fix.** A voter that gets SIGTERM stops Raft and stores the end of its log. Two unmarked voters with such records replace the third. The
+first attempt had let marked voters count too, so one old disk sufficed. Not marking a stopped server down was rejected, because it delays every
+failover of a rolling restart.
 
-**Tests.** `one_old_disk_passes_as_clean_stop`. `sequential_stop_needs_last_server` is expected to fail.
+**What that gives up.** After a sequential stop, the four disks equal bit for bit those of a pool whose last three servers ran again, of which two
+returned with the disks of that stop while the third is missing. Any rule that starts the first pool loses data silently in the second. That takes
+three simultaneous faults, and a simultaneous stop has always had the same [limit](old-voters.md). The refusal took only one fault.
+
+**Still refused.** If two of the last three voters are missing, the third alone could be the old disk of `one_old_disk_passes_as_clean_stop`,
+which is within the failure model. The operator decides, with `pool recover --accept-loss`.
+
+**Tests.** `sequential_stop_needs_last_server`, `sequential_stop_of_large_pool_needs_last_voter` and `one_old_disk_passes_as_clean_stop`.
+`sequential_stop_needs_two_of_last_voters` is expected to fail.

@@ -3,6 +3,7 @@
 //! A voter's id is random and belongs to its log file: a server that loses the file can only return under a new id.
 
 mod attempts;
+mod clean_stop;
 mod divergence;
 mod election;
 mod log_file;

@@ -49,6 +49,8 @@ pub(super) struct VoterStatus {
     pub has_seen_leader: bool,
     /// Whether its process has registered, which proves that the pool has run since that process started.
     pub is_registered: bool,
+    /// Whether its log ends where it did when a process was stopped cleanly.
+    pub has_stopped_cleanly: bool,
 }
 
 /// The voters that answered, this one included. `None` means that the server no longer has that voter's state.
@@ -127,11 +129,15 @@ fn is_unmarked(id: VoterId, membership: &Membership, newest: &Publication) -> bo
 /// Returns whether the `answers` of a majority include a log with every acknowledged change.
 ///
 /// Three unmarked voters do even if two disks are old. With one marked voter, two must suffice if the other two are
-/// silent, because a pool must start after a power loss from which two servers never return.
+/// silent, because a pool must start after a power loss from which two servers never return. Two also suffice if
+/// they were stopped cleanly, because a shutdown of one server after another marks the first voters.
 fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publication) -> bool {
     let is_counted = |id| answers.contains_key(&id) && is_unmarked(id, membership, newest);
     let marked_count = membership.voter_ids().filter(|&id| !is_unmarked(id, membership, newest)).count();
+    let has_stopped_cleanly =
+        |id| answers.get(&id).and_then(Option::as_ref).is_some_and(|status| status.has_stopped_cleanly);
     marked_count <= 1
+        || membership.voter_ids().filter(|&id| is_counted(id) && has_stopped_cleanly(id)).count() >= 2
         || is_quorum(membership, is_counted)
         || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
 }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::clean_stop::{self, LogEnd};
 use super::log_store::LogStore;
 use super::network::{AppendReply, Network};
 use super::quorum_loss::is_superseded;
@@ -45,6 +46,16 @@ impl VoterSlot {
         self.voter.lock().clone()
     }
 
+    /// Stops the voter for the end of the process, and records that if its log is current.
+    pub async fn stop_voter(&self, node: &Node) -> Result<()> {
+        let _transition = self.transition.lock().await;
+        let voter = self.get_voter().filter(|voter| voter.raft.get().is_some() && voter.has_required_log());
+        let Some(voter) = voter else { return Ok(()) };
+        voter.is_discarded.send_replace(true);
+        voter.stop_raft().await;
+        clean_stop::store_record(&node.directory, clean_stop::get_log_end(&voter.store)).await
+    }
+
     /// Writes the state of a running voter again from memory. A restarted voter does that itself before it runs.
     pub async fn rewrite_file(&self) -> Result<()> {
         let _transition = self.transition.lock().await;
@@ -68,6 +79,8 @@ pub(crate) struct Voter {
     pub(super) is_start_forced: AtomicBool,
     /// Why the comparison with the other voters has not ended.
     pub wait_cause: Mutex<Option<String>>,
+    /// The end of the log at the last clean stop.
+    stopped_log_end: Option<LogEnd>,
     view: Arc<View>,
     has_recent_append: AtomicBool,
     leader: Mutex<Option<Arc<Leader>>>,
@@ -154,6 +167,7 @@ impl Voter {
             has_seen_leader: AtomicBool::new(matches!(kind, StartKind::Learner)),
             is_start_forced: AtomicBool::new(matches!(kind, StartKind::Survivor)),
             wait_cause: Mutex::default(),
+            stopped_log_end: clean_stop::load_record(&node.directory),
             view: node.view.clone(),
             has_recent_append: AtomicBool::new(false),
             leader: Mutex::default(),
@@ -316,6 +330,7 @@ impl Voter {
             has_required_log: self.has_required_log(),
             has_seen_leader: self.has_seen_leader.load(Ordering::Relaxed),
             is_registered: self.view.get_instance().is_some(),
+            has_stopped_cleanly: self.stopped_log_end == Some(clean_stop::get_log_end(&self.store)),
         }
     }
 
