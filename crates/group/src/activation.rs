@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ConfigurationId, ConfigurationSwap, Epoch, GroupConfiguration, GroupId, ReplicaKey, Result, Rope, ServerId,
-    ServerInstance,
+    AcceptedLoss, ConfigurationId, ConfigurationSwap, Epoch, GroupConfiguration, GroupId, ReplicaKey, Result, Rope,
+    ServerId, ServerInstance,
 };
 
 use self::linking::Comparison;
@@ -302,11 +302,13 @@ impl Activation {
     pub fn handle_reported_position(
         &mut self,
         position: LogPosition,
+        loss: &AcceptedLoss,
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) {
-        if let Step::Seal(adoption) = &mut self.step {
-            adoption.reported_position = Some(position);
+        if let Step::Seal(adoption) = &mut self.step
+            && adoption.record_reported_position(position, loss)
+        {
             self.restart_epoch.get_or_insert(Epoch::ZERO.compute_successor(self.group, context.get_pool_time()));
             self.try_adoption(replicas, context);
         }
@@ -319,6 +321,15 @@ impl Activation {
         else {
             return;
         };
+        if sources.is_empty() {
+            let last_container = adoption.accepted_loss.as_ref().map(|loss| loss.last_container);
+            tracing::error!(group = %self.group, "all index replicas are lost: refusing the existing containers");
+            context.count_rare_event("group restarted without a log");
+            let mut state = GroupState::new(self.group);
+            state.last_lost_container = last_container;
+            state.record_restart(required_epoch.max(self.restart_epoch.unwrap_or_default()), is_loss_accepted);
+            return self.begin_install(state, replicas, context);
+        }
         (self.required_epoch, self.is_loss_accepted) = (required_epoch, is_loss_accepted);
         self.has_restarted_sources = !predecessor.replicas.contains(&sources[0]);
         if self.has_restarted_sources {

@@ -7,12 +7,15 @@
 //!
 //! A witness counts as a log, but has no state to adopt. If it is the longest, it continues the longest of the others.
 //! Its last epoch is known only after that, so the snapshot is then compared with the result.
+//!
+//! After an accepted loss, one log suffices if every other replica has answered or is declared lost. Without any state, the
+//! group then starts empty, and refuses the containers that existed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    ContainerRecord, Epoch, GroupConfiguration, GroupId, LogPositionReport, ServerId, ServerInstance,
+    AcceptedLoss, ContainerRecord, Epoch, GroupConfiguration, GroupId, LogPositionReport, ServerId, ServerInstance,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +51,7 @@ impl NewestSnapshot {
 
 /// The replicas whose logs a failover adopts.
 pub(crate) struct Sources {
-    /// One with a state, and then perhaps a witness.
+    /// One with a state, and then perhaps a witness. Empty if every state is lost.
     pub replicas: VecDeque<ServerInstance>,
     /// The resulting state is old, and must be refused, if its last epoch is below this.
     pub required_epoch: Epoch,
@@ -63,7 +66,11 @@ pub(crate) struct Adoption {
     /// The answering instance, and its log unless that is missing or corrupt.
     answers: BTreeMap<ServerId, (ServerInstance, Option<LogEnd>)>,
     /// The last position that a leader has reported. `None` until the pool service has answered.
-    pub reported_position: Option<LogPosition>,
+    reported_position: Option<LogPosition>,
+    /// Present if the operator has accepted a loss since that report.
+    pub accepted_loss: Option<AcceptedLoss>,
+    /// Whether all replicas that are up have answered, and have too few logs.
+    lacks_logs: bool,
     /// The position of the longest log, while that is not known to reach `reported_position`.
     candidate_position: Option<LogPosition>,
     /// `None` until the pool service has answered.
@@ -85,6 +92,13 @@ impl Adoption {
         }
     }
 
+    /// Returns false, and ignores `position`, if replicas that do not answer may still be raising it.
+    pub fn record_reported_position(&mut self, position: LogPosition, loss: &AcceptedLoss) -> bool {
+        self.accepted_loss = (position.0 == LogPositionReport::FORGOTTEN_POSITION).then(|| loss.clone());
+        self.reported_position = Some(position).filter(|_| !self.lacks_logs || self.accepted_loss.is_some());
+        self.reported_position.is_some()
+    }
+
     pub fn has_answer(&self, server: ServerId) -> bool {
         self.answers.contains_key(&server)
     }
@@ -95,7 +109,7 @@ impl Adoption {
         self.answers.retain(|server, (instance, _)| {
             context.get_reachable_instance(*server).is_none_or(|current| current <= *instance)
         });
-        (self.candidate_position, self.candidate_epoch) = (None, None);
+        (self.candidate_position, self.candidate_epoch, self.lacks_logs) = (None, None, false);
         let answers = predecessor.replicas.iter().filter_map(|replica| self.answers.get(&replica.server));
         let logs: Vec<_> = answers.filter_map(|&(instance, end)| Some((instance, end?))).collect();
         let iter_states = || logs.iter().filter(|(_, end)| !end.is_witness);
@@ -109,8 +123,26 @@ impl Adoption {
         let is_awaited = |replica: &ServerInstance| {
             !self.has_answer(replica.server) && context.get_reachable_instance(replica.server).is_some()
         };
-        if logs.len() < 2 || predecessor.replicas.iter().any(is_awaited) {
+        if predecessor.replicas.iter().any(is_awaited) {
             return None;
+        }
+        if logs.len() < 2 || iter_states().next().is_none() {
+            let is_accounted_for = |replica: &ServerInstance| {
+                let loss = self.accepted_loss.as_ref();
+                loss.is_some_and(|loss| self.has_answer(replica.server) || loss.lost_servers.contains(&replica.server))
+            };
+            if !predecessor.replicas.iter().all(is_accounted_for) {
+                self.lacks_logs = true;
+                return None;
+            }
+        }
+        if iter_states().next().is_none() {
+            if self.newest_snapshot.is_none() {
+                self.candidate_epoch = Some(Epoch::ZERO);
+                context.pool.request_newest_snapshot();
+            }
+            let required_epoch = self.newest_snapshot.as_ref()?.epoch;
+            return Some(Sources { replicas: VecDeque::new(), required_epoch, is_loss_accepted: true });
         }
         let own_instance = context.options.instance;
         let &(longest, end) = iter_states().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
@@ -120,7 +152,7 @@ impl Adoption {
         if self.reported_position.is_none() {
             context.pool.request_log_position(self.group);
         }
-        let is_loss_accepted = self.reported_position == Some(LogPosition(LogPositionReport::FORGOTTEN_POSITION));
+        let is_loss_accepted = self.accepted_loss.is_some();
         if !is_loss_accepted && self.reported_position.is_none_or(|reported_position| position < reported_position) {
             self.candidate_position = Some(position);
             return None;
@@ -147,7 +179,7 @@ impl Adoption {
 
     /// Asks again while adoption depends on the answer, because the operator can accept the loss.
     pub fn repeat_pool_requests(&self, context: &mut Context) {
-        if self.candidate_position.is_some() {
+        if self.candidate_position.is_some() || self.lacks_logs {
             context.pool.request_log_position(self.group);
         }
         if self.candidate_epoch.is_some() {
@@ -172,6 +204,11 @@ impl Adoption {
                  {epoch}; start another of them, or delete the snapshots above {last_epoch} to accept the loss"
             ),
             (Some(_), None) => "adoption needs the newest snapshot's epoch from the pool service".to_owned(),
+            (None, _) if self.lacks_logs => {
+                "adoption needs one of them that has not restarted, or two that have their \
+                data; start or restore another of them, or run `epochstore pool recover --accept-loss`"
+                    .to_owned()
+            }
             (None, _) => {
                 "adoption needs one of them that has not restarted, or two that have their data and an answer \
                           from all that are up"

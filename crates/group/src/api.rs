@@ -212,6 +212,15 @@ pub struct LeaderView<'a> {
     pub expiry_fence: Generation,
     /// No later commit gets an epoch at or below this, except for intents that are already logged.
     pub last_epoch: Epoch,
+    /// If the group has lost all its logs, `index` lacks the contents of the containers up to this one.
+    pub last_lost_container: Option<ContainerId>,
+}
+
+impl LeaderView<'_> {
+    /// Fails with `DataUnreadable` if `group` has lost its index of `container`.
+    pub fn check_container_not_lost(&self, group: GroupId, container: ContainerId) -> Result<()> {
+        crate::state::check_container_not_lost(group, self.last_lost_container, container)
+    }
 }
 
 /// A rebuilt or moved fragment that is durable on its new holder.

@@ -107,9 +107,11 @@ impl GroupHost {
                         self.update_group(group, |group, context| group.handle_newest_snapshot(&snapshot, context));
                     }
                 }
-                PoolUpdate::LogPositions(positions) => {
+                PoolUpdate::LogPositions(positions, loss) => {
                     for (group, position) in positions {
-                        self.update_group(group, |group, context| group.handle_reported_position(position, context));
+                        self.update_group(group, |group, context| {
+                            group.handle_reported_position(position, &loss, context)
+                        });
                     }
                 }
                 PoolUpdate::Retention(container) => self.schedule_retention_checks(&[container]),

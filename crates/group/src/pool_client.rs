@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Catalog, ConfigurationSwap, ContainerId, ContainerRecord, Epoch, GroupConfiguration, GroupId, PoolReply,
-    PoolRequest, Result, ServerInstance, UsageReport,
+    AcceptedLoss, Catalog, ConfigurationSwap, ContainerId, ContainerRecord, Epoch, GroupConfiguration, GroupId,
+    PoolReply, PoolRequest, Result, ServerInstance, UsageReport,
 };
 
 use self::position_reports::PositionReports;
@@ -189,7 +189,7 @@ impl PoolClient {
             }
             Ok(PoolReply::Containers(records)) => PoolUpdate::NewestSnapshot(NewestSnapshot::find_in(&records)),
             Ok(PoolReply::UsageRecorded(reports)) => PoolUpdate::UsageRecorded(reports),
-            Ok(PoolReply::LogPositions(positions)) => PoolUpdate::LogPositions(positions),
+            Ok(PoolReply::LogPositions(positions, loss)) => PoolUpdate::LogPositions(positions, loss),
             Ok(PoolReply::LogPositionsRecorded(reports)) if token > self.last_invalidated_token => {
                 self.position_reports.confirm_reports(&reports);
                 PoolUpdate::Nothing
@@ -207,7 +207,7 @@ impl PoolClient {
 pub(crate) enum PoolUpdate {
     Configurations(Vec<(GroupId, GroupConfiguration)>),
     NewestSnapshot(NewestSnapshot),
-    LogPositions(Vec<(GroupId, u64)>),
+    LogPositions(Vec<(GroupId, u64)>, AcceptedLoss),
     Retention(ContainerId),
     UsageRecorded(Vec<UsageReport>),
     Nothing,

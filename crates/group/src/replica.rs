@@ -270,9 +270,9 @@ type ImageHeader = (GroupConfiguration, GroupState, Vec<Bytes>);
 fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: Rope) -> Rope {
     let mut image = Rope::from(Bytes::from_static(&[IMAGE_FORMAT_VERSION]));
     let header = (configuration, state, records, state.outcomes.copy_fence, &state.outcomes.expired_results);
-    let header = match state.lost_epochs.is_empty() && state.restart_gaps.is_empty() {
-        true => encode(&header),
-        false => encode(&(header, &state.lost_epochs, &state.restart_gaps)),
+    let header = match state.last_lost_container {
+        None if state.lost_epochs.is_empty() && state.restart_gaps.is_empty() => encode(&header),
+        container => encode(&(header, &state.lost_epochs, &state.restart_gaps, container)),
     };
     image.push_delimited(header.into());
     index.iter_parts().for_each(|part| image.push_part(part.clone()));
@@ -295,7 +295,7 @@ fn split_image(mut image: Rope) -> Result<(ImageHeader, Rope)> {
                 header.1.lost_epochs = lost_epochs;
                 // An image of disk format 5 ends here.
                 if !suffix.is_empty() {
-                    header.1.restart_gaps = decode(suffix)?;
+                    (header.1.restart_gaps, header.1.last_lost_container) = decode(suffix)?;
                 }
             }
             header.1.outcomes.copy_fence = copy_fence;

@@ -18,6 +18,7 @@ impl Maintenance {
     /// Handles `GroupRequest::FindUnreadable`. Within the failure model it examines only the holder lists.
     pub fn find_unreadable_objects(&self, group: GroupId, search: &UnreadableSearch) -> Result<GroupReply> {
         let UnreadableSearch { container, ref epochs, trusted_version, ref cursor } = *search;
+        self.context.read_group(group, |view| view.check_container_not_lost(group, container))??;
         let cursor = cursor.as_deref().map(decode).transpose()?.unwrap_or_default();
         let (placement, led_group) = (self.context.get_placement(), self.context.get_group(group));
         let is_unreadable = |holders: &[ServerId], damaged_holders: &[ServerId]| {

@@ -15,6 +15,15 @@ use crate::{
 /// Count of the pool service's voters. It serves while a majority of this count is alive.
 pub const VOTER_COUNT: usize = 5;
 
+/// The circumstances of a `pool recover --accept-loss`. They apply to the groups whose log position is still forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedLoss {
+    /// The servers that the operator has declared lost.
+    pub lost_servers: BTreeSet<ServerId>,
+    /// Containers with higher ids were created later.
+    pub last_container: ContainerId,
+}
+
 /// Identifies a pool service update across retries. The client draws it at random.
 pub type RequestToken = u64;
 
@@ -395,8 +404,8 @@ pub enum PoolReply {
     UsageRecorded(Vec<UsageReport>),
     /// The reports of the request.
     LogPositionsRecorded(Vec<LogPositionReport>),
-    /// The highest reported log position of each group, or 0, in request order.
-    LogPositions(Vec<(GroupId, u64)>),
+    /// The highest reported log position of each group, or 0, in request order, and the last accepted loss.
+    LogPositions(Vec<(GroupId, u64)>, AcceptedLoss),
     /// The times.
     Times(PoolTimes),
     /// The current map, and every set of servers that can still renew access leases.

@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT, ReplicaKey,
-    ServerInstance, UsageReport,
+    AcceptedLoss, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT,
+    ReplicaKey, ServerInstance, UsageReport,
 };
 
 use self::requests::HeldInput;
@@ -147,9 +147,9 @@ impl Group {
         }
     }
 
-    pub fn handle_reported_position(&mut self, position: u64, context: &mut Context) {
+    pub fn handle_reported_position(&mut self, position: u64, loss: &AcceptedLoss, context: &mut Context) {
         if let Role::Activating(activation) = &mut self.role {
-            activation.handle_reported_position(LogPosition(position), &mut self.replicas, context);
+            activation.handle_reported_position(LogPosition(position), loss, &mut self.replicas, context);
         }
     }
 

@@ -41,7 +41,7 @@ use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
 use crate::message::{BackupProgress, PeerMessage, TransactionEnvelope, TransactionMessage};
 use crate::replica::Replica;
-use crate::state::{FreedStripes, Outcome, build_deleted_error};
+use crate::state::{FreedStripes, Outcome, build_deleted_error, check_container_not_lost};
 use crate::timer::{find_earliest, take_if_due};
 use crate::{Action, LeaderView, MaintenanceCommand};
 
@@ -181,10 +181,18 @@ impl Leader {
             has_witness: self.backfill.is_some(),
             expiry_fence: state.outcomes.get_fence(),
             last_epoch: state.last_epoch,
+            last_lost_container: state.last_lost_container,
         }
     }
 
     pub fn handle_request(&mut self, token: u64, request: GroupRequest, context: &mut Context) {
+        // Other groups may be unable to tell a lost epoch from a discarded one.
+        if let GroupRequest::Read { container, .. } = request
+            && self.replica.state.last_lost_container.is_some()
+            && let Err(error) = self.check_container(container, context)
+        {
+            return context.send_reply(token, Err(error));
+        }
         let Some(request) = self.admit_past_gaps(token, request, context) else { return };
         let admission = self.log.check_capacity().and_then(|()| match request {
             GroupRequest::Commit(commit) => self.handle_commit(token, commit, context),
@@ -438,7 +446,7 @@ impl Leader {
         if context.catalog.is_deleted(container) || self.replica.state.containers.is_deleted(container) {
             return Err(build_deleted_error(container));
         }
-        Ok(())
+        check_container_not_lost(self.group, self.replica.state.last_lost_container, container)
     }
 }
 

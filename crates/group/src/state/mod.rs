@@ -46,6 +46,9 @@ pub(crate) struct GroupState {
     /// The epochs between the last one and each restart from disks, ascending. See `leader::restart_gaps`.
     #[serde(skip)]
     pub restart_gaps: Vec<Range<Epoch>>,
+    /// If the group has lost all its logs, the last container that existed then. No container up to it is served.
+    #[serde(skip)]
+    pub last_lost_container: Option<ContainerId>,
     #[serde(skip)]
     pub index: GroupIndex,
 }
@@ -185,6 +188,20 @@ impl GroupState {
         self.intents.retain(|_, intent| !self.containers.is_deleted(intent.container));
         self.pending_write_fences.retain(|id, _| self.intents.contains_key(id));
     }
+}
+
+/// Refuses a container whose part in `group` is unknown. See [`GroupState::last_lost_container`].
+pub(crate) fn check_container_not_lost(
+    group: GroupId,
+    last_lost_container: Option<ContainerId>,
+    container: ContainerId,
+) -> Result<()> {
+    if Some(container) > last_lost_container {
+        return Ok(());
+    }
+    Err(Error::DataUnreadable(format!(
+        "group {group} has lost its index of container {container}; copy what is readable to a new container, and delete this one"
+    )))
 }
 
 /// Returns the refusal of a request to a deleted container.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochstore_group::Event;
-use epochstore_protocol::{Epoch, Error, GroupRequest, Mutation, PoolRequest, ReadEpoch, ServerId};
+use epochstore_protocol::{Epoch, Error, GroupRequest, Mutation, PoolReply, PoolRequest, ReadEpoch, ServerId};
 use epochstore_simulator::{CONTAINER, Cluster, Disk};
 
 use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, Version, build_read, get_epoch};
@@ -351,6 +351,74 @@ fn an_accepted_loss_makes_only_the_lost_epochs_unreadable() {
             cluster.run_for(Duration::from_secs(3));
             cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
         }
+    }
+}
+
+/// Cuts the power, and restarts all but the last replica of `FIRST`. The first `emptied_count` replicas have empty disks.
+fn lose_replicas(cluster: &mut Cluster, emptied_count: usize) -> ServerId {
+    let replicas = cluster.get_replicas(FIRST);
+    cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    replicas[..emptied_count].iter().for_each(|server| cluster.get_server(*server).disk.clear());
+    cluster.start_servers(&list_servers_except(cluster, &replicas[3..]));
+    cluster.mark_down(&replicas[3..]);
+    replicas[3]
+}
+
+fn accept_loss(cluster: &mut Cluster, lost_servers: &[ServerId]) {
+    cluster.update_pool(|pool, _| {
+        pool.forget_log_positions();
+        pool.record_accepted_loss(lost_servers.iter().copied().collect());
+    });
+    cluster.run_for(Duration::from_secs(3));
+}
+
+#[test]
+fn fewer_than_two_logs_are_not_adopted_while_a_silent_replica_is_not_declared_lost() {
+    for emptied_count in [2, 3] {
+        let mut cluster = Cluster::start(1);
+        let version = cluster.write(&[FIRST], 1);
+        let silent_server = lose_replicas(&mut cluster, emptied_count);
+        accept_loss(&mut cluster, &[]);
+        let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
+        assert!(error.contains("--accept-loss"), "{error}");
+        cluster.start_servers(&[silent_server]);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    }
+}
+
+#[test]
+fn the_last_log_is_adopted_after_an_accepted_loss() {
+    let mut cluster = Cluster::start(1);
+    let version = cluster.write(&[FIRST], 1);
+    let lost_server = lose_replicas(&mut cluster, 2);
+    assert!(matches!(cluster.read(FIRST, LATEST), Err(Error::GroupNotReady { .. })));
+    accept_loss(&mut cluster, &[lost_server]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    cluster.write(&[FIRST], 2);
+}
+
+#[test]
+fn a_group_without_logs_serves_only_later_containers_after_an_accepted_loss() {
+    let mut cluster = Cluster::start(1);
+    let (epoch, _) = cluster.write(&[FIRST], 1);
+    let lost_server = lose_replicas(&mut cluster, 3);
+    accept_loss(&mut cluster, &[lost_server]);
+    let request = PoolRequest::CreateContainer { token: 9, name: "new".into(), options: Default::default() };
+    let Ok(PoolReply::Container(record)) = cluster.call_pool(&request) else { panic!("no container was created") };
+    // The second round decodes the state from its image.
+    for _ in 0..2 {
+        for read_epoch in [LATEST, ReadEpoch::Issued(epoch)] {
+            let result = cluster.read(FIRST, read_epoch);
+            assert!(matches!(result, Err(Error::DataUnreadable(_))), "{result:?}");
+        }
+        let mut commit = cluster.build_metadata_commit(&[FIRST], &Mutation::PunchValue(KEY));
+        assert!(matches!(cluster.commit(&commit), Err(Error::DataUnreadable(_))));
+        commit.container = record.id;
+        assert!(cluster.commit(&commit).unwrap() > epoch);
+        cluster.run_for(Duration::from_secs(3));
+        let servers = list_servers_except(&cluster, &[lost_server]);
+        servers.iter().for_each(|server| cluster.crash_server(*server));
+        cluster.start_servers(&servers);
     }
 }
 

@@ -40,6 +40,7 @@ impl GroupHosts for MockHosts {
                 has_witness: false,
                 expiry_fence: Default::default(),
                 last_epoch: Epoch(1),
+                last_lost_container: None,
             });
         }
     }

@@ -84,8 +84,9 @@ pub(crate) enum Operation {
     /// `BeginAttempt`, and if that succeeds, `ExecuteAs`.
     ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
     ChangeServers(ServerChange),
-    /// `RecoverState` with these arguments, or else `ForgetLogPositions`. Unlike those, it deletes all commit candidates.
-    AcceptLoss(Option<(Option<StoredCatalog>, Reconstruction)>),
+    /// `RecoverState` with these arguments, or else `ForgetLogPositions`. Unlike those, it deletes all commit candidates,
+    /// and records the servers that are declared lost.
+    AcceptLoss(Option<Box<(Option<StoredCatalog>, Reconstruction)>>, BTreeSet<ServerId>),
     /// `ExecuteAs` or `ExecuteAttempt`, with the median of the servers' wall clocks.
     ExecuteDated {
         caller: Caller,

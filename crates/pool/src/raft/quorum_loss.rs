@@ -5,11 +5,12 @@
 //! state when they hear of it. The file is replaced atomically, so the command can be repeated after a crash.
 //! See `journal/pool-service-recovery.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Error, PoolMap, PoolRequest, ReplicaSummary, Request, Result, ServerEntry, ServerState, VOTER_COUNT,
+    Error, PoolMap, PoolRequest, ReplicaSummary, Request, Result, ServerEntry, ServerId, ServerState, VOTER_COUNT,
 };
 use epochstore_transport::Payload;
 use futures::{StreamExt, stream};
@@ -39,6 +40,7 @@ pub(crate) struct RecoveryPlan {
     /// The newest catalog of any server, unless the survivor's log has it.
     pub(super) catalog: Option<StoredCatalog>,
     pub(super) reconstruction: Option<Reconstruction>,
+    pub(super) lost_servers: BTreeSet<ServerId>,
 }
 
 type Surveys = [(VoterHost, Survey)];
@@ -65,13 +67,17 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     if newest_map.servers.len() > map.servers.len() {
         surveys = survey_servers(node, &newest_map, lost_servers).await?;
     }
+    // Each server that may have a log has answered, unless it is excluded or declared lost.
+    let has_answered = |server: &ServerId| surveys.iter().any(|(host, _)| host.server == *server);
+    let started_servers = newest_map.iter_servers().filter(|(_, entry)| entry.has_started()).map(|(server, _)| server);
+    let lost_servers = BTreeSet::from_iter(started_servers.filter(|server| !has_answered(server)));
     let logs = iter_voters(&surveys).filter_map(|(host, id, status)| Some((status.last_log_id?, id, host, status)));
     let Some((last_log_id, survivor, host, status)) = logs.max_by_key(|(log_id, id, ..)| (*log_id, *id)) else {
         return Err(refuse_recovery("no server that answers has a voter's state".into()));
     };
     let find_status = |id| iter_voters(&surveys).find(|voter| voter.1 == id).map(|voter| voter.2);
     if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| status.is_running)) {
-        return resume_service(node, &surveys, is_loss_accepted).await;
+        return resume_service(node, &surveys, lost_servers, is_loss_accepted).await;
     }
     // Its replicas would replace those of the pool's history. By deleting the stored map, an operator accepts them.
     let is_diverged = |survey: &Survey| {
@@ -104,7 +110,7 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
         )));
     }
     if is_log_complete && !is_restore_incomplete && is_quorum(&status.membership, |id| find_status(id).is_some()) {
-        return resume_service(node, &surveys, is_loss_accepted).await;
+        return resume_service(node, &surveys, lost_servers, is_loss_accepted).await;
     }
     if surveys.len() < VOTER_COUNT {
         return Err(refuse_recovery(format!("{} servers answer, and it needs {VOTER_COUNT}", surveys.len())));
@@ -131,12 +137,17 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let entries = surveys.iter().filter_map(|(_, survey)| Some(survey.origin.get_last_entry()?.leader_id.term));
     let term = votes.chain(entries).fold(last_log_id.leader_id.term, u64::max).saturating_add(TERM_STEP);
     let catalog = is_newer.then(|| newest.catalog.into());
-    let plan = RecoveryPlan { survivor, host: host.clone(), term, catalog, reconstruction };
+    let plan = RecoveryPlan { survivor, host: host.clone(), term, catalog, reconstruction, lost_servers };
     node.call_server(&host.address, PeerRequest::Recover(Box::new(plan)), STEP_TIMEOUT).await
 }
 
 /// Ends the waits of a service whose quorum has its state: for servers that may know later entries, and for longer index logs.
-async fn resume_service(node: &Arc<Node>, surveys: &Surveys, is_loss_accepted: bool) -> Result<()> {
+async fn resume_service(
+    node: &Arc<Node>,
+    surveys: &Surveys,
+    lost_servers: BTreeSet<ServerId>,
+    is_loss_accepted: bool,
+) -> Result<()> {
     if !is_loss_accepted {
         return Err(refuse_recovery(
             "a majority of its voters have their state, so it needs no recovery; if it or a group waits for servers \
@@ -147,7 +158,7 @@ async fn resume_service(node: &Arc<Node>, surveys: &Surveys, is_loss_accepted: b
     for (host, ..) in Vec::from_iter(iter_voters(surveys)) {
         node.call_server::<()>(&host.address, PeerRequest::ForceStart, STEP_TIMEOUT).await?;
     }
-    call_leader::<()>(node, LeaderRequest::ForgetLogPositions).await?;
+    call_leader::<()>(node, LeaderRequest::ForgetLogPositions(lost_servers)).await?;
     let addresses = Vec::from_iter(surveys.iter().map(|(host, _)| host.address.clone()));
     stream::iter(addresses).for_each_concurrent(SURVEY_COUNT_MAX, |address| synchronize_server(node, address)).await;
     Ok(())

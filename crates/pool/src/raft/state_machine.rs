@@ -27,7 +27,7 @@ const FORMAT_3_HEADER: &[u8] = b"state3";
 const FORMAT_4_HEADER: &[u8] = b"state4";
 /// Begins a snapshot in which the history, the origin and the attempts follow the quotas.
 const FORMAT_5_HEADER: &[u8] = b"state5";
-/// Begins a snapshot in which the former poll sets follow the attempts.
+/// Begins a snapshot in which the former poll sets and the accepted loss follow the attempts.
 const SNAPSHOT_HEADER: &[u8] = b"state6";
 
 /// The content of a snapshot.
@@ -61,20 +61,20 @@ impl ServiceState {
 
     fn encode_snapshot(&self) -> Bytes {
         let parts = (self, self.pool.export_quotas(), self.pool.export_history(), self.origin, &self.attempts);
-        encode_into(&(parts, &self.pool.former_poll_sets), SNAPSHOT_HEADER.to_vec()).into()
+        encode_into(&(parts, (&self.pool.former_poll_sets, &self.pool.accepted_loss)), SNAPSHOT_HEADER.to_vec()).into()
     }
 
     fn decode_snapshot(bytes: &[u8]) -> Result<Self> {
-        let combine_parts = |(mut state, quotas, history, origin, attempts): (Self, _, _, _, _), former_poll_sets| {
+        let combine_parts = |(mut state, quotas, history, origin, attempts): (Self, _, _, _, _), additions| {
             state.pool.import_quotas(quotas);
             state.pool.import_history(history);
-            state.pool.former_poll_sets = former_poll_sets;
+            (state.pool.former_poll_sets, state.pool.accepted_loss) = additions;
             Self { origin, attempts, ..state }
         };
         if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
-            return decode(bytes).map(|(parts, former_poll_sets)| combine_parts(parts, former_poll_sets));
+            return decode(bytes).map(|(parts, additions)| combine_parts(parts, additions));
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_5_HEADER) {
-            return decode(bytes).map(|parts| combine_parts(parts, None));
+            return decode(bytes).map(|parts| combine_parts(parts, Default::default()));
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_4_HEADER) {
             let (mut state, quotas): (Self, StoredQuotas) = decode(bytes)?;
             state.pool.import_quotas(quotas);
@@ -112,11 +112,11 @@ impl ServiceState {
                 | Operation::MarkVoters { .. }
                 | Operation::RecoverState(..)
                 | Operation::ForgetLogPositions
-                | Operation::AcceptLoss(_)
+                | Operation::AcceptLoss(..)
         );
         let has_lasting_effect = changes_history || operation.has_lasting_effect();
         // No leader issued the entry of a recovery, so it has no time.
-        if !matches!(operation, Operation::Recover(_) | Operation::RecoverState(..) | Operation::AcceptLoss(Some(_)))
+        if !matches!(operation, Operation::Recover(_) | Operation::RecoverState(..) | Operation::AcceptLoss(Some(_), _))
             && let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
             && (previous_leader != leader || matches!(operation, Operation::RebaseClock | Operation::BeginBranch(_)))
         {
@@ -148,11 +148,12 @@ impl ServiceState {
             Operation::MarkVoters { servers, is_lagging } => self.pool.mark_voters(&servers, is_lagging),
             Operation::RecoverState(catalog, reconstruction) => self.pool.recover_state(catalog, reconstruction),
             Operation::ForgetLogPositions => self.pool.forget_log_positions(),
-            Operation::AcceptLoss(recovery) => {
-                match recovery {
+            Operation::AcceptLoss(recovery, lost_servers) => {
+                match recovery.map(|recovery| *recovery) {
                     Some((catalog, reconstruction)) => self.pool.recover_state(catalog, Some(reconstruction)),
                     None => self.pool.forget_log_positions(),
                 }
+                self.pool.record_accepted_loss(lost_servers);
                 self.pool.delete_candidates();
             }
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),

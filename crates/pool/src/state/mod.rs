@@ -24,8 +24,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId, INDEX_REPLICA_COUNT,
-    LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServerInstance, Snapshot,
+    AcceptedLoss, Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId,
+    INDEX_REPLICA_COUNT, LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServerInstance,
+    Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,8 @@ pub struct PoolState {
     usage_bounds: Cache<UsageBounds>,
     /// The highest committed log position that each group has reported. See [`StoredHistory`].
     log_positions: BTreeMap<GroupId, u64>,
+    /// Snapshots store it separately.
+    pub(crate) accepted_loss: AcceptedLoss,
     /// `None` until `Operation::TrackPollSets`. Snapshots store it separately.
     pub(crate) former_poll_sets: Option<FormerPollSets>,
 }
@@ -133,6 +136,7 @@ impl PoolState {
             usages: UsageTable::new(),
             usage_bounds: Cache::default(),
             log_positions: BTreeMap::new(),
+            accepted_loss: AcceptedLoss::default(),
             former_poll_sets: None,
         }
     }
@@ -223,6 +227,11 @@ impl PoolState {
             // A shorter log can name former holders.
             servers.unused_servers.clear();
         }
+    }
+
+    /// Completes an accepted loss. A group may then do without the logs on `lost_servers`, even if it has no others.
+    pub fn record_accepted_loss(&mut self, lost_servers: BTreeSet<ServerId>) {
+        self.accepted_loss = AcceptedLoss { lost_servers, last_container: self.get_catalog().last_container };
     }
 
     pub(crate) fn export_history(&self) -> StoredHistory {
@@ -318,7 +327,7 @@ impl PoolState {
     /// Answers `GetLogPositions`.
     pub(crate) fn get_log_positions(&self, groups: &[GroupId]) -> PoolReply {
         let get_position = |group: &GroupId| (*group, self.log_positions.get(group).copied().unwrap_or(0));
-        PoolReply::LogPositions(groups.iter().map(get_position).collect())
+        PoolReply::LogPositions(groups.iter().map(get_position).collect(), self.accepted_loss.clone())
     }
 
     /// A successor of the report's configuration may have adopted a shorter log, with the operator's consent.
