@@ -105,6 +105,10 @@ impl Leader {
                 let reason = format!("the commit depends on {} undecided cross-group commits", intents.len());
                 Err(Error::GroupNotReady { group: self.group, reason })
             }
+            Outcome::FencePending(_) => {
+                let reason = "the write fence of the container is being raised".into();
+                Err(Error::GroupNotReady { group: self.group, reason })
+            }
             Outcome::Done | Outcome::Items(_) => unreachable!("entries with a commit waiter have a commit outcome"),
         }
     }

@@ -181,6 +181,15 @@ impl Leader {
         }
     }
 
+    /// Shortens the timeout of `intents` for the case that no server works on them. A fenced job thus cannot abort a takeover.
+    pub(super) fn expedite_idle_intents(&mut self, intents: &[CommitId], context: &Context) {
+        for id in intents {
+            if let Some(watch) = self.participant.watches.get_mut(id) {
+                watch.idle_abort_time = watch.idle_abort_time.min(context.now.monotonic + BLOCKING_INTENT_TIMEOUT);
+            }
+        }
+    }
+
     fn get_inquiry_round(&self) -> InquiryRound {
         InquiryRound { configuration: self.replica.configuration.id, number: self.participant.round }
     }

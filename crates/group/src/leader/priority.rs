@@ -39,6 +39,9 @@ impl Leader {
         let priority = entry.get_part().map_or(UpdatePriority::Ordinary, |part| part.update.get_priority());
         let copy = (priority > UpdatePriority::Ordinary).then(|| entry.clone());
         let outcome = self.replica.state.apply_entry(entry, &context.options, freed);
+        if let Outcome::FencePending(intents) = &outcome {
+            self.expedite_idle_intents(intents, context);
+        }
         let Outcome::Blocked(intents) = outcome else { return self.continue_waiter(waiter, outcome, context) };
         context.count_rare_event("commit blocked by an intent");
         self.expedite_intents(&intents, priority, context);

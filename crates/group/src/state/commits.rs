@@ -125,7 +125,7 @@ impl GroupState {
             return Err(Outcome::Blocked(blocking));
         }
         let container = update.get_container();
-        self.check_pending_write_fences(container, header.fence_token).map_err(refuse)?;
+        self.check_pending_write_fences(container, header.fence_token)?;
         let verdict = if self.containers.is_deleted(container) {
             Err(build_deleted_error(container))
         } else {
@@ -140,14 +140,12 @@ impl GroupState {
 
     /// Delays a write that a pending intent would fence. Otherwise it could get an epoch above that of the fence, and
     /// hide writes that the new writer makes after the fence is acknowledged.
-    fn check_pending_write_fences(&self, container: ContainerId, token: Option<u64>) -> Result<()> {
+    fn check_pending_write_fences(&self, container: ContainerId, token: Option<u64>) -> Result<(), Outcome> {
         let is_fencing =
             |&(fenced, fence): &(ContainerId, u64)| fenced == container && token.is_some_and(|token| token < fence);
-        if self.pending_write_fences.values().any(is_fencing) {
-            let reason = format!("the write fence of container {container} is being raised");
-            return Err(Error::GroupNotReady { group: self.group, reason });
-        }
-        Ok(())
+        let intents = self.pending_write_fences.iter().filter(|(_, fence)| is_fencing(fence)).map(|(id, _)| *id);
+        let intents = Vec::from_iter(intents);
+        if intents.is_empty() { Ok(()) } else { Err(Outcome::FencePending(intents)) }
     }
 
     fn check_capacity(&self, is_cross_group: bool) -> Result<()> {

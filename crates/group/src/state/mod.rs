@@ -77,6 +77,8 @@ pub(crate) enum Outcome {
     StaleReceipt,
     /// The commit depends on the outcome of these intents. It can be retried.
     Blocked(Vec<CommitId>),
+    /// These intents would fence the commit. It can be retried.
+    FencePending(Vec<CommitId>),
     /// One result per maintenance item. `None` is a receipt that is out of date.
     Items(Vec<Option<Result<()>>>),
 }

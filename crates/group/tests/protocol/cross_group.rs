@@ -147,6 +147,31 @@ fn a_fenced_writer_gets_no_epoch_while_the_fence_is_prepared() {
 }
 
 #[test]
+fn a_fenced_writer_aborts_only_a_fence_on_which_no_server_works() {
+    for is_abandoned in [false, true] {
+        let mut cluster = Cluster::start(1);
+        let mut fence = cluster.build_commit(&[FIRST, SECOND, THIRD], 1);
+        fence.parts.iter_mut().for_each(|part| part.writes[0].push(Mutation::RaiseWriteFence(5)));
+        if is_abandoned {
+            invalidate_receipt(&mut fence, 2);
+        } else {
+            let link = (cluster.get_leader(FIRST), cluster.get_leader(THIRD));
+            cluster.cut_links.insert(link);
+        }
+        let token = cluster.submit_commit(&fence);
+        cluster.run_for(Duration::from_millis(50));
+        assert!(cluster.get_view(SECOND).unwrap().index.get_intent(fence.id).is_some());
+        let mut commit = cluster.build_commit(&[SECOND], 2);
+        commit.fence_token = Some(4);
+        assert!(matches!(cluster.commit(&commit), Err(Error::GroupNotReady { .. })));
+        cluster.run_for(Duration::from_millis(600));
+        assert_eq!(cluster.commit(&commit).is_ok(), is_abandoned);
+        cluster.cut_links.clear();
+        assert_eq!(cluster.wait_for_reply(token).is_ok(), !is_abandoned);
+    }
+}
+
+#[test]
 fn a_message_that_is_lost_just_after_a_map_change_is_repeated_early() {
     let mut cluster = Cluster::start(1);
     let leaders = (cluster.get_leader(FIRST), cluster.get_leader(SECOND));
