@@ -1,7 +1,9 @@
 //! Snapshots: named, pinned epochs of a container.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::PIN_RENEWAL_INTERVAL;
 use epochstore_protocol::{
     CheckpointChange, CheckpointId, Epoch, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, RunMarker,
     Snapshot, draw_random_id,
@@ -119,8 +121,14 @@ impl Container {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            match self.close_epoch().and_then(|(token, epoch)| self.record_snapshot(token, name, epoch, lifetime)).await
-            {
+            let token = draw_random_id()?;
+            let attempt = self.close_epoch(token).and_then(|epoch| self.record_snapshot(token, name, epoch, lifetime));
+            let result = tokio::select! {
+                biased;
+                result = attempt => result,
+                never = self.renew_pin(token) => match never {},
+            };
+            match result {
                 // The provisional pin expired while this process was paused, or the groups were stopped at the epoch.
                 Err(Error::EpochReclaimed { .. }) if attempt_count < SNAPSHOT_ATTEMPT_COUNT_MAX => {}
                 result => return result,
@@ -135,9 +143,17 @@ impl Container {
         }
     }
 
-    /// Returns a provisional pin, and an epoch that it protects, is closed, and covers every acknowledged write.
-    async fn close_epoch(&self) -> Result<(RequestToken, Epoch)> {
-        let (pool, session, token) = (self.get_pool(), self.get_session(), draw_random_id()?);
+    /// Shows the pool service that this process runs. If a renewal fails, the attempt may have to be repeated.
+    async fn renew_pin(&self, token: RequestToken) -> Infallible {
+        loop {
+            tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
+            let _ = self.freeze_horizon(token).await;
+        }
+    }
+
+    /// Takes the provisional pin `token`. Returns an epoch that it protects, is closed, and covers every acknowledged write.
+    async fn close_epoch(&self, token: RequestToken) -> Result<Epoch> {
+        let (pool, session) = (self.get_pool(), self.get_session());
         // The clock is normally above the horizon and every group's last epoch, so that one round both learns and closes
         // the maximum. The order of the two steps is irrelevant: the epoch is chosen after both, while the pin holds.
         let proposal = fetch_current_epoch(session).await?;
@@ -148,7 +164,7 @@ impl Container {
         if epoch > proposal {
             pool.find_highest_epoch(&groups, GroupRequest::Close(epoch)).await?;
         }
-        Ok((token, epoch))
+        Ok(epoch)
     }
 
     async fn record_snapshot(

@@ -64,3 +64,6 @@ pub const HEALTHY_DISK_STALL_MAX: Duration = Duration::from_secs(1);
 pub const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The stall of one of several devices counts against its server after this long, in which the device should fail alone.
 pub const DEVICE_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A client repeats `BeginSnapshot` at this interval while its snapshot is under way.
+pub const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);

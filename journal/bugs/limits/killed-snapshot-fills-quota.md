@@ -1,4 +1,4 @@
-# A killed snapshot creation keeps a quota full for 30 s (open)
+# A killed snapshot creation kept a quota full for 30 s
 
 **Found** by a model, as a tester. A client died inside `create_snapshot`. Another job's checkpoint then got `NoSpace`, although
 retention had deleted enough.
@@ -13,4 +13,7 @@ then fail near a quota. A refusal that reports the pin's remaining lifetime, so 
 and a client that was paused 18 times for about 3 s got no error, each in one run. It was not kept, because it changes the encoding of the
 pool service's log, and eight slow attempts in a row would fail a snapshot in a full pool, where snapshots must keep working.
 
-**Test.** The expected failure `killed_snapshot_fills_quota`.
+**Fix.** That log entry, with the missing distinction: a client repeats `BeginSnapshot` every 0.5 s, and an urgent advance releases the pins without a
+renewal for 2 s. Only the leader's memory has the renewals, so old logs replay as before. A snapshot that takes under 0.5 s sends no further request.
+
+**Test.** The case `killed_snapshot_fills_quota`.

@@ -63,6 +63,9 @@ impl HorizonQueue {
 
 impl Leader {
     pub(super) async fn advance_horizons(&self, mut limits: HorizonLimits) -> Result<()> {
+        for (container, ..) in Vec::from_iter(limits.iter_limits().filter(|&(.., is_urgent)| is_urgent)) {
+            self.release_abandoned_pins(container).await?;
+        }
         self.machine
             .read_state(|state| self.horizons.promote_old_limits(Instant::now(), state.get_catalog(), &mut limits));
         let due_limits = self.list_due_limits(&limits);

@@ -1,5 +1,6 @@
 //! The work of the pool service's leader during one term. Nothing here is replicated: a new leader starts afresh.
 
+mod abandoned_pins;
 mod administration;
 mod exclusion;
 mod extension;
@@ -25,7 +26,7 @@ use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub(crate) use horizons::HorizonLimits;
 pub(crate) use speed::choose_next_state;
@@ -62,6 +63,7 @@ pub(crate) struct Leader {
     horizons: horizons::HorizonQueue,
     /// Signalled after a request that can create a pin with an earlier expiry time.
     pin_created: Notify,
+    pin_renewals: Mutex<abandoned_pins::PinRenewals>,
     ticket_count: AtomicU64,
     client_count: AtomicU64,
 }
@@ -93,6 +95,7 @@ impl Leader {
             speed_lock: tokio::sync::Mutex::default(),
             horizons: horizons::HorizonQueue::default(),
             pin_created: Notify::new(),
+            pin_renewals: Mutex::new(abandoned_pins::PinRenewals::new(Instant::now())),
             ticket_count: AtomicU64::new(0),
             client_count: AtomicU64::new(0),
         };
@@ -211,6 +214,9 @@ impl Leader {
                         | PoolRequest::RecordRunMarker { lifetime: Some(_), .. }
                         | PoolRequest::HoldLease { .. }
                 );
+                if let PoolRequest::BeginSnapshot { token, container } = request {
+                    self.pin_renewals.lock().record_renewal(Instant::now(), container, token);
+                }
                 let is_revocation = matches!(request, PoolRequest::RevokeCredential(_));
                 let operation = match attempt {
                     Some(attempt) => Operation::ExecuteAttempt(caller, request, attempt),

@@ -22,7 +22,9 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, MapVersion, PoolReply, PoolRequest, ServerId, UpdateAttempt};
+use epochstore_protocol::{
+    ContainerId, Error, MapVersion, PoolReply, PoolRequest, RequestToken, ServerId, UpdateAttempt,
+};
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +100,8 @@ pub(crate) enum Operation {
     TrackPollSets,
     /// Removes the former poll sets with these keys.
     RemovePollSets(Vec<MapVersion>),
+    /// Releases provisional pins that their clients have not renewed.
+    ReleasePins(ContainerId, Vec<RequestToken>),
 }
 
 impl Operation {

@@ -157,6 +157,7 @@ impl ServiceState {
                 self.pool.delete_candidates();
             }
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
+            Operation::ReleasePins(container, tokens) => self.pool.release_provisional_pins(container, &tokens),
             Operation::TrackPollSets => _ = self.pool.former_poll_sets.get_or_insert_default(),
             Operation::RemovePollSets(keys) => {
                 self.pool.former_poll_sets.iter_mut().for_each(|sets| sets.remove_sets(&keys))

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Caller, CatalogDelta, VersionedCatalog};
 
-/// How long a client that died between `BeginSnapshot` and `RecordSnapshot` freezes the horizon.
+/// How long a client that died between `BeginSnapshot` and `RecordSnapshot` freezes the horizon, unless an
+/// advance is urgent.
 pub(super) const PROVISIONAL_PIN_LIFETIME: Duration = Duration::from_secs(30);
 /// Upper bound of one container's provisional pins.
 const PROVISIONAL_PIN_COUNT_MAX: usize = 4096;
@@ -159,6 +160,10 @@ impl ContainerTable {
             )));
         }
         Ok(())
+    }
+
+    pub fn list_provisional_pins(&self, container: ContainerId) -> Vec<RequestToken> {
+        self.freezes.get(&container).map(|freeze| freeze.pins.keys().copied().collect()).unwrap_or_default()
     }
 
     pub fn release_provisional_pin(&mut self, container: ContainerId, token: RequestToken) {

@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     AcceptedLoss, Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId,
-    INDEX_REPLICA_COUNT, LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServerInstance,
-    Snapshot,
+    INDEX_REPLICA_COUNT, LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, RequestToken, Result, ServerId,
+    ServerInstance, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -306,6 +306,14 @@ impl PoolState {
     /// Removes the provisional pins and expiring snapshots whose time is at or before `now`.
     pub fn expire_pins(&mut self, now: Duration) {
         self.containers.expire_pins(now);
+    }
+
+    pub(crate) fn list_provisional_pins(&self, container: ContainerId) -> Vec<RequestToken> {
+        self.containers.list_provisional_pins(container)
+    }
+
+    pub(crate) fn release_provisional_pins(&mut self, container: ContainerId, tokens: &[RequestToken]) {
+        tokens.iter().for_each(|&token| self.containers.release_provisional_pin(container, token));
     }
 
     /// Continues on another leader's clock: each pin keeps at `new_time` the lifetime that it had at `old_time`.
