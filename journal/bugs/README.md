@@ -15,7 +15,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [overwritten-strings](checkpoints/overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](checkpoints/own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
 - [paused-owner](checkpoints/paused-owner.md): A paused owner blocked lookups of variables.
-- [paused-takeover](checkpoints/paused-takeover.md): A job that is paused in `begin_checkpoint` can delay other clients for 8 s (open).
+- [paused-takeover](checkpoints/paused-takeover.md): A job that is paused in `begin_checkpoint` delayed other clients for 8 s.
 - [refused-define](checkpoints/refused-define.md): A refused define had effects.
 - [repeated-slab](checkpoints/repeated-slab.md): A get left elements unread after a repeated put.
 - [resumed-retention](checkpoints/resumed-retention.md): Resumed retention deleted the last checkpoint.
@@ -95,7 +95,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [deleted-data-fills-quota](limits/deleted-data-fills-quota.md): Deleted data filled a quota.
 - [false-limit-refusals](limits/false-limit-refusals.md): Limits refused calls that were within them.
 - [full-quota-stops-aggregation](limits/full-quota-stops-aggregation.md): A full quota stopped aggregation.
-- [killed-snapshot-fills-quota](limits/killed-snapshot-fills-quota.md): A killed snapshot creation keeps a quota full for 30 s (open).
+- [killed-snapshot-fills-quota](limits/killed-snapshot-fills-quota.md): A killed snapshot creation kept a quota full for 30 s.
 - [oversized-write-ends-window](limits/oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
 - [overwritten-column](limits/overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-region-fills-quota](limits/overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
@@ -246,6 +246,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [restore-over-files](recovery/restore-over-files.md): A backup that is copied over one server's files stops the pool (open).
 - [reused-container-ids](recovery/reused-container-ids.md): Container ids were reused.
 - [second-election](recovery/second-election.md): A cold start sometimes had no leader for 7 s.
+- [last-index-replica](recovery/last-index-replica.md): A group with fewer than two logs stopped the pool for good.
 - [sequential-stop](recovery/sequential-stop.md): A pool that was stopped server by server needed the last three to start.
 - [silent-loss-in-recovery](recovery/silent-loss-in-recovery.md): `pool recover` lost changes silently.
 - [split-after-recovery](recovery/split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
