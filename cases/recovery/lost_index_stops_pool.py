@@ -19,7 +19,8 @@ def count_lost_values(pool: LocalPool) -> int:
     container, lost_count = pool.open_run("old"), 0
     for index in range(1, OBJECT_COUNT):
         try:
-            assert_equal(bytes(container.open_object(index).get(b"d", b"a").value), b"%d" % index, f"object {index}")
+            stored = container.open_object(index).get(b"d", b"a").value
+            assert_equal(stored and stored.value, b"%d" % index, f"object {index}")
         except epochstore.DataUnreadableError:
             lost_count += 1
     return lost_count
