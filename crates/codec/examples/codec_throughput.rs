@@ -1,10 +1,10 @@
 //! Measures the ratio and the speed on one core of each effort, and verifies every block.
 //!
-//! `cargo run --release --example codec_throughput -- DIRECTORY [EDGE [BLOCK_KIB]]`
+//! `cargo run --release --example codec_throughput -- DIRECTORY [EDGE [BLOCK_KIB [EFFORT]]]`
 //!
 //! DIRECTORY has raw little-endian arrays, and an `index.json` whose `variables` each have a `type` such as `float32`, a
 //! `shape` and a `file`. A rank has EDGE x EDGE columns (default 32) of all levels, or a whole array of one dimension. A
-//! block is the most whole levels, or else rows, that fit in BLOCK_KIB (default 64).
+//! block is the most whole levels, or else rows, that fit in BLOCK_KIB (default 64). EFFORT, such as `Fast`, selects one effort.
 
 // The crate itself has no clock.
 #![allow(clippy::disallowed_types)]
@@ -106,10 +106,11 @@ fn measure_effort(label: &str, blocks: &[&Block], effort: Effort) -> (usize, usi
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let directory = std::env::args().nth(1).ok_or("usage: codec_throughput DIRECTORY [EDGE [BLOCK_KIB]]")?;
+    let directory = std::env::args().nth(1).ok_or("usage: codec_throughput DIRECTORY [EDGE [BLOCK_KIB [EFFORT]]]")?;
     let parse_argument = |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
     let blocks = load_blocks(Path::new(&directory), parse_argument(2, 32)?, parse_argument(3, 64)? * 1024)?;
-    for effort in Effort::ALL {
+    let is_selected = |effort: &Effort| std::env::args().nth(4).is_none_or(|name| name == format!("{effort:?}"));
+    for effort in Effort::ALL.into_iter().filter(is_selected) {
         let worst_rank = measure_effort("all", &blocks.iter().collect::<Vec<_>>(), effort);
         if effort >= Effort::Fast {
             measure_effort(

@@ -6,7 +6,7 @@ use crate::format::{HEADER_BYTES, Header, Method, PREDICTOR_BYTES};
 use crate::instruction_set::InstructionSet;
 use crate::packing::{GroupBuffers, count_words, measure_words, pack_groups, write_fields};
 use crate::predictor::{Mapping, Predictor};
-use crate::sampling::choose_predictor;
+use crate::sampling::{BATCH_LENGTH, Sampler};
 use crate::{BLOCK_BYTES_MAX, BlockLayout, reserve_slice};
 
 /// A block stays raw unless compression saves its length divided by this, because a raw block is cheaper to read.
@@ -46,7 +46,8 @@ pub struct Encoder {
     /// Starts with the shortest candidate of the current block.
     shortest: Vec<u8>,
     shortest_length: usize,
-    shortest_header: Option<(Method, usize)>,
+    /// The checksum of the current block.
+    checksum: u32,
 }
 
 impl Encoder {
@@ -64,10 +65,12 @@ impl Encoder {
         if effort == Effort::Raw || block.len() <= HEADER_BYTES + element_size {
             return block;
         }
-        (self.shortest_length, self.shortest_header) = (block.len() - block.len() / SAVING_DIVISOR, None);
+        let length_limit = block.len() - block.len() / SAVING_DIVISOR;
+        self.shortest_length = length_limit;
         if block[element_size..] == block[..block.len() - element_size] {
             let length = HEADER_BYTES + element_size;
             reserve_slice(&mut self.candidate, length)[HEADER_BYTES..].copy_from_slice(&block[..element_size]);
+            self.checksum = crc_fast::crc32_iscsi(block);
             self.keep_if_shortest(Method::Constant, element_size, length);
         } else if effort > Effort::Constant {
             match element_size {
@@ -77,31 +80,41 @@ impl Encoder {
                 _ => self.try_methods::<u64>(block, layout, effort),
             }
         }
-        let Some((method, element_size)) = self.shortest_header else { return block };
-        Header { method, element_size, checksum: crc_fast::crc32_iscsi(block) }.write_bytes(&mut self.shortest);
-        &self.shortest[..self.shortest_length]
+        if self.shortest_length < length_limit { &self.shortest[..self.shortest_length] } else { block }
     }
 
     fn try_methods<E: Element>(&mut self, block: &[u8], layout: BlockLayout, effort: Effort) {
         let elements = bytemuck::cast_slice(&block[..block.len() - block.len() % size_of::<E>()]);
         let (method, sample_count) = match effort {
             Effort::Max => (Method::Words, 1024),
-            Effort::Balanced => (Method::Words, 128),
+            Effort::Balanced => (Method::Words, 96),
             _ => (Method::Groups, 48),
         };
         // Sampling must not dominate the time of a small block.
-        let sample_count = sample_count.min(elements.len() / 16).max(16);
-        let choice = self.instruction_set.run_kernel(
+        let batch_count = (sample_count.min(elements.len() / 16) / BATCH_LENGTH).max(1);
+        let predictor = self.instruction_set.run_kernel(
             #[inline(always)]
-            || choose_predictor::<E>(elements, layout, sample_count),
+            || {
+                let mut sampler = Sampler::<E>::new(elements, layout);
+                for batch_index in 0..batch_count {
+                    sampler.add_batch();
+                    if effort < Effort::Max && !sampler.is_compressible() {
+                        return None;
+                    }
+                    if batch_index == 0 {
+                        // This sequential pass also brings the block into the cache, for the scattered samples.
+                        self.checksum = crc_fast::crc32_iscsi(block);
+                    }
+                }
+                Some(sampler.choose_predictor())
+            },
         );
-        if choice.is_compressible {
-            self.try_method::<E>(block, &choice.predictor, method);
-        }
+        let Some(predictor) = predictor else { return };
+        self.try_method::<E>(block, &predictor, method);
         if effort == Effort::Max {
-            let identity = Predictor { mapping: Mapping::Integer, shift: 0, orders: [0; 3], ..choice.predictor };
-            self.try_method::<E>(block, &choice.predictor, Method::Groups);
-            self.try_method::<E>(block, &choice.predictor, Method::Planes);
+            let identity = Predictor { mapping: Mapping::Integer, shift: 0, orders: [0; 3], ..predictor };
+            self.try_method::<E>(block, &predictor, Method::Groups);
+            self.try_method::<E>(block, &predictor, Method::Planes);
             self.try_method::<E>(block, &identity, Method::Planes);
             if layout.element_type != ElementType::Integer8 {
                 self.try_method::<u8>(block, &identity, Method::Planes);
@@ -154,8 +167,9 @@ impl Encoder {
 
     fn keep_if_shortest(&mut self, method: Method, element_size: usize, candidate_length: usize) {
         if candidate_length < self.shortest_length {
+            Header { method, element_size, checksum: self.checksum }.write_bytes(&mut self.candidate);
             std::mem::swap(&mut self.candidate, &mut self.shortest);
-            (self.shortest_length, self.shortest_header) = (candidate_length, Some((method, element_size)));
+            self.shortest_length = candidate_length;
         }
     }
 }

@@ -36,6 +36,22 @@ pub(crate) struct Predictor {
     pub(crate) level_length: usize,
 }
 
+/// Compiles `$body` once for each value of the variable `$mapping`, because a loop that tests it is not vectorized.
+macro_rules! specialize_mapping {
+    ($mapping:ident, $body:block) => {
+        specialize_mapping!($mapping, $body, Integer Ordered Magnitude)
+    };
+    ($mapping:ident, $body:block, $($variant:ident)*) => {
+        match $mapping {
+            $(Mapping::$variant => {
+                let $mapping = Mapping::$variant;
+                $body
+            })*
+        }
+    };
+}
+pub(crate) use specialize_mapping;
+
 impl Mapping {
     #[inline(always)]
     pub(crate) fn map_element<E: Element>(self, bits: E, shift: u32) -> E {
@@ -90,16 +106,17 @@ impl Predictor {
             let direct_count =
                 if orders[2] == 0 { source.len() } else { level_length.saturating_sub(start).min(source.len()) };
             let (direct, predicted) = source.split_at_mut(direct_count);
-            for (integer, &bytes) in direct.iter_mut().zip(input_chunk) {
-                *integer = mapping.map_element(E::from_bytes(bytes), shift);
-            }
             let previous_level = &input[(start + direct_count).saturating_sub(level_length)..];
-            for ((integer, &bytes), &previous) in
-                predicted.iter_mut().zip(&input_chunk[direct_count..]).zip(previous_level)
-            {
-                let prediction = mapping.map_element(E::from_bytes(previous), shift);
-                *integer = mapping.map_element(E::from_bytes(bytes), shift).subtract_wrapping(prediction);
-            }
+            specialize_mapping!(mapping, {
+                for (integer, &bytes) in direct.iter_mut().zip(input_chunk) {
+                    *integer = mapping.map_element(E::from_bytes(bytes), shift);
+                }
+                let pairs = input_chunk[direct_count..].iter().zip(previous_level);
+                for (integer, (&bytes, &previous)) in predicted.iter_mut().zip(pairs) {
+                    let prediction = mapping.map_element(E::from_bytes(previous), shift);
+                    *integer = mapping.map_element(E::from_bytes(bytes), shift).subtract_wrapping(prediction);
+                }
+            });
             for pass in 1..orders[1] + 1 {
                 for (source, target) in source.chunks(level_length).zip(target.chunks_mut(level_length)) {
                     let edge_length = (pass * row_length).min(source.len());
@@ -152,9 +169,11 @@ impl Predictor {
             if orders[2] == 1 {
                 add_predecessors(&mut residuals[start.saturating_sub(level_length)..end], level_length);
             }
-            for (bytes, &integer) in output_chunk.iter_mut().zip(&residuals[start..end]) {
-                *bytes = bytemuck::cast(mapping.unmap_element(integer, shift));
-            }
+            specialize_mapping!(mapping, {
+                for (bytes, &integer) in output_chunk.iter_mut().zip(&residuals[start..end]) {
+                    *bytes = bytemuck::cast(mapping.unmap_element(integer, shift));
+                }
+            });
         }
     }
 }

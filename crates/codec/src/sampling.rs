@@ -2,10 +2,10 @@
 
 use crate::BlockLayout;
 use crate::element::Element;
-use crate::predictor::{Mapping, ORDERS_MAX, Predictor};
+use crate::predictor::{Mapping, ORDERS_MAX, Predictor, specialize_mapping};
 
 /// The samples that are evaluated together, one per vector lane.
-const LANE_COUNT: usize = 16;
+pub(crate) const BATCH_LENGTH: usize = 16;
 /// The positions drawn per sample, at most. Those in constant regions are skipped, as they favor no predictor.
 const DRAWS_PER_SAMPLE_MAX: usize = 6;
 /// Packing adds about this many tenths of a bit to the mean bit length of the residuals.
@@ -15,13 +15,6 @@ const PACKING_OVERHEAD_TENTHS: usize = 28;
 type OrderTable<T> = [[[T; ORDERS_MAX[0] + 1]; ORDERS_MAX[1] + 1]; ORDERS_MAX[2] + 1];
 
 const ORDER_TABLE_LENGTH: usize = size_of::<OrderTable<u8>>();
-
-/// The result of sampling.
-pub(crate) struct Choice {
-    pub(crate) predictor: Predictor,
-    /// Whether the sampled residuals are short enough for packing to save space.
-    pub(crate) is_compressible: bool,
-}
 
 /// Draws a fixed, evenly distributed sequence of positions at which every usable order has all its predecessors.
 struct PositionSequence {
@@ -76,62 +69,86 @@ impl PositionSequence {
     }
 }
 
-/// Returns the predictor with the shortest residuals in up to `sample_count` samples of the non-empty `input`.
-#[inline(always)]
-pub(crate) fn choose_predictor<E: Element>(input: &[E::Bytes], layout: BlockLayout, sample_count: usize) -> Choice {
-    let shift = count_common_trailing_zeros::<E>(input);
-    let mut positions = PositionSequence::new(layout, input.len());
-    let mappings: &[Mapping] =
-        if layout.element_type.is_float() { &[Mapping::Ordered, Mapping::Magnitude] } else { &[Mapping::Integer] };
-    let mut is_compressible = true;
-    let mut costs = [OrderTable::<u32>::default(); 2];
-    let draw_count_max = sample_count * DRAWS_PER_SAMPLE_MAX;
-    for _ in 0..sample_count / LANE_COUNT {
-        // Unused lanes stay zero, which costs nothing with any predictor.
-        let mut stencils = OrderTable::<[E; LANE_COUNT]>::default();
-        let mut lane = 0;
-        while lane < LANE_COUNT && positions.draw_count < draw_count_max {
-            let index = positions.draw_index();
-            let is_equal =
-                |axis| E::from_bytes(input[index]) == E::from_bytes(input[index - positions.get_distance(axis, 1)]);
-            if is_equal(0) & is_equal(1) & is_equal(2) {
-                continue;
+/// Sums the bit lengths of sampled residuals for every predictor.
+pub(crate) struct Sampler<'a, E: Element> {
+    input: &'a [E::Bytes],
+    positions: PositionSequence,
+    shift: u32,
+    mappings: &'static [Mapping],
+    /// One table per item of `mappings`.
+    costs: [OrderTable<u32>; 2],
+}
+
+impl<'a, E: Element> Sampler<'a, E> {
+    /// `input` must not be empty.
+    #[inline(always)]
+    pub(crate) fn new(input: &'a [E::Bytes], layout: BlockLayout) -> Self {
+        Self {
+            input,
+            positions: PositionSequence::new(layout, input.len()),
+            shift: count_common_trailing_zeros::<E>(input),
+            mappings: if layout.element_type.is_float() {
+                &[Mapping::Ordered, Mapping::Magnitude]
+            } else {
+                &[Mapping::Integer]
+            },
+            costs: Default::default(),
+        }
+    }
+
+    /// Adds up to [`BATCH_LENGTH`] samples.
+    #[inline(always)]
+    pub(crate) fn add_batch(&mut self) {
+        let Self { input, positions, .. } = self;
+        let draw_count_max = positions.draw_count + BATCH_LENGTH * DRAWS_PER_SAMPLE_MAX;
+        let (mut indexes, mut lane_count) = ([0; BATCH_LENGTH], 0);
+        while lane_count < BATCH_LENGTH && positions.draw_count < draw_count_max {
+            // No branch in this loop depends on an element, so its cache misses overlap.
+            for _ in 0..BATCH_LENGTH - lane_count {
+                let index = positions.draw_index();
+                let differs =
+                    |axis| E::from_bytes(input[index]) != E::from_bytes(input[index - positions.get_distance(axis, 1)]);
+                indexes[lane_count] = index;
+                lane_count += usize::from(differs(0) | differs(1) | differs(2));
             }
-            for (z, level) in stencils.iter_mut().enumerate() {
-                for (y, row) in level.iter_mut().enumerate() {
-                    let row_index = index - positions.get_distance(2, z) - positions.get_distance(1, y);
-                    for (x, lanes) in row.iter_mut().enumerate() {
-                        lanes[lane] = E::from_bytes(input[row_index - positions.get_distance(0, x)]);
-                    }
+        }
+        // Unused lanes stay zero, which costs nothing with any predictor.
+        let mut stencils = OrderTable::<[E; BATCH_LENGTH]>::default();
+        for (stencil_index, lanes) in stencils.as_flattened_mut().as_flattened_mut().iter_mut().enumerate() {
+            let [x, y, z] = get_orders(stencil_index);
+            let distance = positions.get_distance(0, x) + positions.get_distance(1, y) + positions.get_distance(2, z);
+            for (value, index) in lanes.iter_mut().zip(&indexes[..lane_count]) {
+                *value = E::from_bytes(input[index - distance]);
+            }
+        }
+        for (&mapping, costs) in self.mappings.iter().zip(&mut self.costs) {
+            add_costs(&stencils, mapping, self.shift, costs);
+        }
+    }
+
+    /// Returns whether some predictor's residuals are short enough for packing to save space.
+    #[inline(always)]
+    pub(crate) fn is_compressible(&self) -> bool {
+        let cost_limit = self.positions.draw_count * (10 * E::BITS as usize - PACKING_OVERHEAD_TENTHS) / 10;
+        let mut costs =
+            self.costs[..self.mappings.len()].as_flattened().as_flattened().as_flattened().iter().enumerate();
+        costs.any(|(index, &cost)| (cost as usize) < cost_limit && self.positions.is_usable(get_orders(index)))
+    }
+
+    /// Returns the predictor with the lowest estimated cost.
+    #[inline(always)]
+    pub(crate) fn choose_predictor(&self) -> Predictor {
+        let (mut lowest_cost, mut mapping, mut orders) = (u64::MAX, self.mappings[0], [0; 3]);
+        for (&candidate, costs) in self.mappings.iter().zip(&self.costs) {
+            for (index, cost) in include_edge_costs(costs, self.positions.lengths).into_iter().enumerate() {
+                if cost < lowest_cost && self.positions.is_usable(get_orders(index)) {
+                    (lowest_cost, mapping, orders) = (cost, candidate, get_orders(index));
                 }
             }
-            lane += 1;
         }
-        if lane == 0 {
-            break;
-        }
-        for (&mapping, costs) in mappings.iter().zip(&mut costs) {
-            add_costs(&stencils, mapping, shift, costs);
-        }
-        let sampled_costs = costs[..mappings.len()].as_flattened().as_flattened().as_flattened();
-        let usable_costs =
-            sampled_costs.iter().enumerate().filter(|&(index, _)| positions.is_usable(get_orders(index)));
-        let lowest_cost = usable_costs.fold(u32::MAX, |lowest_cost, (_, &cost)| lowest_cost.min(cost));
-        if 10 * lowest_cost as usize >= positions.draw_count * (10 * E::BITS as usize - PACKING_OVERHEAD_TENTHS) {
-            is_compressible = false;
-            break;
-        }
+        let [_, row_length, level_length] = self.positions.strides;
+        Predictor { mapping, shift: self.shift, orders, row_length, level_length }
     }
-    let (mut lowest_cost, mut mapping, mut orders) = (u64::MAX, mappings[0], [0; 3]);
-    for (&candidate, costs) in mappings.iter().zip(&costs) {
-        for (index, cost) in include_edge_costs(costs, positions.lengths).into_iter().enumerate() {
-            if cost < lowest_cost && positions.is_usable(get_orders(index)) {
-                (lowest_cost, mapping, orders) = (cost, candidate, get_orders(index));
-            }
-        }
-    }
-    let [_, row_length, level_length] = positions.strides;
-    Choice { predictor: Predictor { mapping, shift, orders, row_length, level_length }, is_compressible }
 }
 
 /// Returns the orders at `index` of one or more flattened tables.
@@ -180,16 +197,18 @@ fn count_common_trailing_zeros<E: Element>(input: &[E::Bytes]) -> u32 {
 /// Adds the bit lengths of the residuals of every order. `stencils[z][y][x]` has the elements that many steps back.
 #[inline(always)]
 fn add_costs<E: Element>(
-    stencils: &OrderTable<[E; LANE_COUNT]>,
+    stencils: &OrderTable<[E; BATCH_LENGTH]>,
     mapping: Mapping,
     shift: u32,
     costs: &mut OrderTable<u32>,
 ) {
     let mut table = *stencils;
     let vectors = table.as_flattened_mut().as_flattened_mut();
-    for value in vectors.as_flattened_mut() {
-        *value = mapping.map_element(*value, shift);
-    }
+    specialize_mapping!(mapping, {
+        for value in vectors.as_flattened_mut() {
+            *value = mapping.map_element(*value, shift);
+        }
+    });
     let mut stride = 1;
     for order_max in ORDERS_MAX {
         for line in vectors.chunks_exact_mut(stride * (order_max + 1)) {
