@@ -18,6 +18,9 @@ SOURCE = r"""
 
 int main(void) {
     static char values[8 << 20], name[32];
+    // These values do not compress, so that they fill buffers and reach every server.
+    for (uint64_t index = 0, state = 1; index < sizeof values; index++)
+        values[index] = (state = state * 6364136223846793005u + 1) >> 56;
     epochstore_variable variable = {
         .name = "t", .data_type = EPOCHSTORE_UINT8, .dimension_count = 1, .shape = &(int64_t){sizeof values}};
     for (int index = 0; index < RUN_COUNT; index++) {

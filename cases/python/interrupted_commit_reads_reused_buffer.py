@@ -13,7 +13,7 @@ import time
 import numpy
 
 from operator_support import pause_servers
-from support import IS_CONTROL, MIB, assert_true, capture_refusal, list_complete_steps, run_case, wait_until
+from support import IS_CONTROL, MIB, assert_true, capture_refusal, list_complete_steps, make_values, run_case, wait_until
 
 ROW_COUNT, COLUMN_COUNT = 48, MIB
 
@@ -21,7 +21,8 @@ ROW_COUNT, COLUMN_COUNT = 48, MIB
 def check_behaviour(pool):
     signal.signal(signal.SIGINT, signal.default_int_handler)
     run = pool.open_run(put_buffer_bytes=128 * MIB if IS_CONTROL else 8 * MIB)
-    field = numpy.ones((ROW_COUNT, COLUMN_COUNT + 2), "u1")[:, 1:-1]
+    expected = make_values(1, ROW_COUNT * COLUMN_COUNT).view("u1").reshape(ROW_COUNT, COLUMN_COUNT)
+    field = numpy.pad(expected, [(0, 0), (1, 1)])[:, 1:-1]
     checkpoint = run.begin_checkpoint(1)
     variable = checkpoint.define("field", field.shape, "u1")
     checkpoint.flush()
@@ -35,13 +36,15 @@ def check_behaviour(pool):
             checkpoint.commit()
         except KeyboardInterrupt:
             pass
-        field[:] = 2
+        field[:] = ~expected
         time.sleep(0.1)
     reader = pool.open_run()
     if not wait_until(lambda: list_complete_steps(reader), 20):
         return f"the interrupted commit has created no checkpoint: {capture_refusal(checkpoint.commit, Exception)}"
-    wrong_count = numpy.count_nonzero(reader.open_checkpoint()["field"][:] != 1)
+    wrong_count = numpy.count_nonzero(reader.open_checkpoint()["field"][:] != expected)
     assert_true(wrong_count == 0, f"{wrong_count} of {field.size} committed elements have values from after the call")
+    is_stored = wait_until(lambda: pool.get_container_status()["live_bytes"] >= field.size, 20)
+    assert_true(is_stored, "the values were compressed, so they did not exceed the put buffer")
     return "the checkpoint has the values of the put"
 
 

@@ -11,9 +11,18 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 BINARY_PATH = Path(os.environ.get("EPOCHSTORE_BINARY", REPOSITORY_DIRECTORY / "target/release/epochstore"))
+
+
+def generate_incompressible(seed: int, element_count: int, dtype: DTypeLike = "u1") -> NDArray[Any]:
+    """Return random bit patterns, which take their full size in buffers, on links and on disks."""
+    return np.frombuffer(np.random.default_rng(seed).bytes(element_count * np.dtype(dtype).itemsize), dtype)
 
 
 class LocalPool:

@@ -18,7 +18,7 @@ import zarr
 
 import epochstore
 from epochstore.zarr_store import ZarrStore
-from local_pool import LocalPool, start_local_pool
+from local_pool import LocalPool, generate_incompressible, start_local_pool
 
 SERVER_COUNT = 6
 
@@ -115,7 +115,7 @@ os._exit(0)
 def own_pool() -> Iterator[LocalPool]:
     with start_local_pool(SERVER_COUNT) as pool:
         with epochstore.connect(pool.pool_path).container("run", create=True).begin_checkpoint(0) as checkpoint:
-            checkpoint.define("v", 1 << 18, "f8", fill_value=0)[:] = 1
+            checkpoint.define("v", 1 << 18, "f8", fill_value=0)[:] = generate_incompressible(1, 1 << 18, "f8")
         yield pool
 
 

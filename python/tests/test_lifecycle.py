@@ -15,20 +15,21 @@ import numpy as np
 import pytest
 
 import epochstore
-from local_pool import BINARY_PATH, LocalPool, start_local_pool, wait_until
+from local_pool import BINARY_PATH, LocalPool, generate_incompressible, start_local_pool, wait_until
 
 MIB = 1 << 20
 
 # The overlapping puts lengthen the verification, during which the candidate exists.
 COMMITTER_SOURCE = """
-import itertools, sys, epochstore
+import itertools, sys, epochstore, numpy
 
+values = numpy.frombuffer(numpy.random.default_rng(0).bytes(2 << 20), "u1")
 run = epochstore.connect(sys.argv[1]).container(sys.argv[2])
 for step in itertools.count(1):
     checkpoint = run.begin_checkpoint(step)
     variable = checkpoint.define("field", 2 << 20, "u1")
     for key in (slice(0, None, 2), slice(1, None, 2), slice(0, None, 3)):
-        variable[key] = 7
+        variable[key] = values[key]
     try:
         checkpoint.commit()
         print("committed", flush=True)
@@ -61,7 +62,7 @@ def open_job(local_pool: LocalPool, name: str = "run") -> epochstore.Run:
 
 def write_checkpoint(run: epochstore.Run, step: int, byte_count: int = 8) -> None:
     with run.begin_checkpoint(step) as checkpoint:
-        checkpoint.define("field", byte_count, "u1")[:] = np.full(byte_count, step % 256, "u1")
+        checkpoint.define("field", byte_count, "u1")[:] = generate_incompressible(step, byte_count)
 
 
 def list_complete_steps(run: epochstore.Run) -> list[int]:
@@ -103,7 +104,7 @@ def test_commit_survives_a_pause(small_pool: LocalPool) -> None:
         process.send_signal(signal.SIGCONT)
         assert process.stdout.readline() == "committed\n"
     assert not has_candidate(run)
-    assert (run.open_checkpoint()["field"][:] == 7).all()
+    assert np.array_equal(run.open_checkpoint()["field"][:], generate_incompressible(0, 2 * MIB))
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -111,6 +112,7 @@ def test_takeover_revokes_a_commit_and_frees_its_data(small_pool: LocalPool, is_
     run = open_job(small_pool)
     run.set_retention(1)
     with pause_commit(run) as process:
+        wait_until(lambda: get_pool_bytes(small_pool, "live_bytes") >= 2 * MIB)
         if is_killed:
             process.kill()
         write_checkpoint(run, 1000)
@@ -128,6 +130,7 @@ def test_beginning_frees_the_checkpoint_of_a_closed_reader(small_pool: LocalPool
     with open_job(small_pool).open_checkpoint():
         for step in (2, 3):
             write_checkpoint(run, step, 56 * MIB)
+        wait_until(lambda: get_pool_bytes(small_pool, "live_bytes") >= 3 * 56 * MIB)
     write_checkpoint(run, 4, 56 * MIB)
     assert list_complete_steps(run) == [3, 4]
 
@@ -155,7 +158,8 @@ def test_write_waits_for_the_space_of_a_killed_writer(small_pool: LocalPool) -> 
         wait_until(lambda: get_pool_bytes(small_pool, "stored_bytes") > 250 * MIB)
         process.kill()
     write_checkpoint(run, 1, 112 * MIB)
-    assert (run.open_checkpoint()["field"][:] == 1).all()
+    assert np.array_equal(run.open_checkpoint()["field"][:], generate_incompressible(1, 112 * MIB))
+    wait_until(lambda: get_pool_bytes(small_pool, "live_bytes") >= 112 * MIB)
 
 
 @pytest.mark.timeout(240)

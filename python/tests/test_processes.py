@@ -19,6 +19,7 @@ import numpy as np
 import pytest
 
 import epochstore
+from local_pool import generate_incompressible
 
 # The tests fork a process that has threads on purpose.
 pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded:DeprecationWarning")
@@ -86,7 +87,7 @@ def test_workers_need_no_flush(run: epochstore.Run, start_method: str) -> None:
 def test_inherited_handles_write_after_the_parents_queued_puts(run: epochstore.Run) -> None:
     with run.begin_checkpoint(0) as checkpoint:
         checkpoint.define("texts", 4, str)[0] = "parent"
-        checkpoint.define("numbers", (4, 1 << 21), "i8")[:] = -1
+        checkpoint.define("numbers", (4, 1 << 21), "i8")[:] = generate_incompressible(1, 4 << 21, "i8").reshape(4, -1)
         context = multiprocessing.get_context("fork")
         workers = [context.Process(target=write_row, args=(checkpoint, row)) for row in range(4)]
         for worker in workers:
@@ -155,8 +156,9 @@ def test_reader_is_released_when_closed_or_collected(run: epochstore.Run) -> Non
 
 def test_exit_finishes_commits_and_releases_readers(run: epochstore.Run) -> None:
     script = """
+        import numpy
         checkpoint = run.begin_checkpoint(5)
-        checkpoint.define("v", 1 << 22, "f8")[:] = 1
+        checkpoint.define("v", 1 << 22, "f8")[:] = numpy.frombuffer(numpy.random.default_rng(1).bytes(8 << 22), "f8")
         checkpoint.start_commit()
     """
     run_script(run, script)

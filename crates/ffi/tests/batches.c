@@ -79,7 +79,7 @@ static void test_batched_defines_and_puts(void) {
         if (variable == 3) continue;
         CHECK_OK(epochstore_put_decomposed(writer, names[variable], decomposition, "int32", rows, sizeof rows, 0));
     }
-    for (int index = 0; index < LARGE_COUNT; index++) large[index] = index;
+    for (int index = 0; index < LARGE_COUNT; index++) large[index] = (int32_t)hash_index(index);
     CHECK_OK(epochstore_put(writer, "large", NULL, "int32", large, sizeof large, 0));
     CHECK_OK(epochstore_commit(writer));
     CHECK_OK(epochstore_close(decomposition) || epochstore_close(writer) || epochstore_close(run));
@@ -113,7 +113,7 @@ static void test_nonblocking_gets(int64_t get_buffer_bytes, int (*finish_gets)(e
     }
     CHECK_OK(epochstore_close(decomposition) || epochstore_close(run) || finish_gets(reader));
 
-    for (int index = LARGE_COUNT - 1; index >= 0; index--) CHECK(large[index] == index);
+    for (int index = LARGE_COUNT - 1; index >= 0; index--) CHECK(large[index] == (int32_t)hash_index(index));
     for (int variable = 0; variable < VARIABLE_COUNT; variable++) {
         generate_rows(variable, expected);
         CHECK(memcmp(rows[variable], expected, sizeof expected) == 0);

@@ -11,9 +11,10 @@
 
 #include "check.h"
 
-enum { STACK_BYTES = 128 << 10, ELEMENT_COUNT = 1 << 20 };
+enum { STACK_BYTES = 128 << 10, ELEMENT_COUNT = 2 << 20 };
 
-static double values[ELEMENT_COUNT];
+// The bit patterns of doubles. The second half compresses.
+static uint64_t values[ELEMENT_COUNT];
 
 static epochstore_handle open_run(const char *name) {
     epochstore_handle run;
@@ -101,6 +102,8 @@ static void test_process_state(void) {
 }
 
 int main(void) {
+    for (int index = 0; index < ELEMENT_COUNT; index++)
+        values[index] = hash_index(index) >> (index < ELEMENT_COUNT / 2 ? 0 : 40);
     test_background_commits();
     pthread_attr_t attributes;
     pthread_t thread;

@@ -224,9 +224,9 @@ async fn zero_copy_puts_with_halos_exceed_the_buffer_limit_without_waiting() {
     let options = SessionOptions { put_buffer_bytes: 8 << 20, ..Default::default() };
     let pool = Pool::connect_with(PoolFile::load(&cluster.get_pool_path()).unwrap(), options).await.unwrap();
     let (run, shape, memory_shape) = (create_run(&pool, "halos").await, [20, 500, 500], vec![20, 506, 506]);
-    let memory = Bytes::from(encode_words(0..20 * 506 * 506));
+    let memory = Bytes::from(common::generate_bytes(1, 4 * 20 * 506 * 506));
     let interior = list_flat_indexes(&Selection::new(&[0, 3, 3], &shape).into(), &memory_shape);
-    let expected = encode_words(interior.into_iter().map(|index| index as u32));
+    let expected = Vec::from_iter(interior.into_iter().flat_map(|index| &memory[4 * index..][..4]).copied());
     let layout = MemoryLayout::Interior { shape: memory_shape, start: vec![0, 3, 3] };
     let (writer, slab) = (run.begin_checkpoint(1, LATEST).await.unwrap(), Selection::new(&[0; 3], &shape).into());
     for (name, is_incremental) in [("streamed", false), ("incremental", true)] {
