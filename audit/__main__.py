@@ -30,6 +30,8 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--redundancy", default="16+2", help="as for `epochstore container create`")
     record.add_argument("--replicate-below", default="0", help="as for `epochstore container create`")
+    record.add_argument("--compression", default="auto", help="as for `epochstore container create`")
+    record.add_argument("--compressible", action="store_true", help="write checkpoints whose values compress")
     record.add_argument(
         "--large-index",
         action="store_true",
@@ -79,8 +81,16 @@ def run_audit() -> int:
             arguments.faults,
             arguments.duration,
             arguments.seed,
-            ("--redundancy", arguments.redundancy, "--replicate-below", arguments.replicate_below),
+            (
+                "--redundancy",
+                arguments.redundancy,
+                "--replicate-below",
+                arguments.replicate_below,
+                "--compression",
+                arguments.compression,
+            ),
             arguments.large_index,
+            arguments.compressible,
         )
         try:
             record_history(settings)

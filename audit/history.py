@@ -59,6 +59,7 @@ class CallLog:
     """Appends the calls of one process. Threads can share it."""
 
     def __init__(self, directory: Path, client: str) -> None:
+        self.directory = directory
         self.client = client
         self._descriptor = os.open(directory / f"{client}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
         self._indexes = itertools.count()

@@ -24,6 +24,7 @@ import epochstore
 from audit.history import CallLog
 from audit.operator_client import roll_back_run
 from audit.variables import (
+    COMPRESSIBLE_TAG_BIT,
     DEFINITIONS,
     INCREMENTAL_VARIABLE,
     Box,
@@ -35,7 +36,7 @@ from audit.variables import (
     generate_elements,
     list_starts_and_counts,
 )
-from audit.workload import INITIAL_SNAPSHOT, Client, draw_tag
+from audit.workload import COMPRESSIBLE_FILE_NAME, INITIAL_SNAPSHOT, Client, draw_tag
 
 FAILURES = ("death", "death-in-put", "exception", "rollback", "deletion", "gap", "definition", "attribute")
 _STORE_ERROR_STATUS = 3
@@ -80,6 +81,8 @@ def put_boxes(
     log: CallLog, attempt_id: int, variable: epochstore.VariableWriter, boxes: list[Box], tag: int, mode: str
 ) -> NDArray[Any]:
     """Put with `mode` "copy", "zero-copy" or "synchronous", and return the buffer."""
+    if (log.directory / COMPRESSIBLE_FILE_NAME).exists():
+        tag |= COMPRESSIBLE_TAG_BIT
     elements, zero_copy = generate_elements(variable.name, tag, boxes), mode == "zero-copy"
     with log.record_call("put", id=attempt_id, variable=variable.name, boxes=boxes, tag=tag, mode=mode):
         if len(boxes) == 1:

@@ -18,6 +18,7 @@ from audit.history import CallLog, load_calls, select_calls
 from audit.object_client import COLD_ARRAY_NAME, HOT_ARRAY_NAMES
 from audit.servers import LocalServers, get_status, run_command, wait_for_recovery
 from audit.workload import (
+    COMPRESSIBLE_FILE_NAME,
     GUEST_POOL_FILE_NAME,
     HISTORY_WINDOW_SECONDS,
     INITIAL_SNAPSHOT,
@@ -55,11 +56,14 @@ class Settings:
     seed: int
     container_flags: tuple[str, ...] = ()
     has_large_index: bool = False
+    is_compressible: bool = False
 
 
 def record_history(settings: Settings) -> None:
     """Log a run in `settings.directory`, which must not exist. A failure of the run is logged too."""
     settings.directory.mkdir(parents=True)
+    if settings.is_compressible:
+        (settings.directory / COMPRESSIBLE_FILE_NAME).touch()
     log = CallLog(settings.directory, "recorder")
     servers, pool_path = None, settings.pool_path
     with (

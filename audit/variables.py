@@ -29,6 +29,9 @@ class Definition(NamedTuple):
 
 INCREMENTAL_VARIABLE = "incremental"
 FIELD_NAMES = [f"field-{index}" for index in range(300)]
+COMPRESSIBLE_TAG_BIT = 1 << 64
+"""Added to the tag of a put whose elements compress."""
+_RUN_LENGTH = 10_007
 _LEVEL_COUNT = 24
 _WIDE_FIELD_COUNT = 16
 DEFINITIONS = {
@@ -95,9 +98,21 @@ def decompose_variable(name: str, seed: int, rank_count: int, *, is_block: bool 
     return [[[*whole[:axis], bounds, *whole[axis + 1 :]] for bounds in part] for part in parts]
 
 
+def _generate_compressible_cells(tag: int, count: int) -> NDArray[np.uint64]:
+    """Return runs of a noisy ramp, of a constant and of hashes, so that neighbouring blocks are stored differently."""
+    hashes, indexes = generate_cells(tag, 0, count), np.arange(count, dtype=np.uint64)
+    # Each run has its own hash. Its lower 20 bits are exact as float32, also with the ramp.
+    run_hashes = hashes[indexes // np.uint64(_RUN_LENGTH) * np.uint64(_RUN_LENGTH)]
+    constants, kinds = run_hashes & np.uint64(0xFFFFF), run_hashes >> np.uint64(61)
+    ramps = constants + indexes % np.uint64(_RUN_LENGTH) * np.uint64(5) + (hashes >> np.uint64(62))
+    return np.select([kinds == 0, kinds < 3], [hashes, constants], ramps)
+
+
 def generate_elements(name: str, tag: int, boxes: list[Box]) -> NDArray[Any]:
     """Return the concatenated row-major elements of a put."""
-    cells = generate_cells(tag, 0, sum(math.prod(compute_shape(box)) for box in boxes))
+    count = sum(math.prod(compute_shape(box)) for box in boxes)
+    is_compressible, tag = divmod(tag, COMPRESSIBLE_TAG_BIT)
+    cells = _generate_compressible_cells(tag, count) if is_compressible else generate_cells(tag, 0, count)
     if DEFINITIONS[name].dtype == "O":
         return np.array([f"{cell:x}\u00e9" * (cell % 7) ** 2 for cell in cells.tolist()], object)
     return cells.astype(DEFINITIONS[name].dtype, copy=False)

@@ -19,6 +19,8 @@ INITIAL_SNAPSHOT = "initial"
 """The empty run, whose retention setting is 1."""
 GUEST_POOL_FILE_NAME = "guest.toml"
 STOP_FILE_NAME = "stop"
+COMPRESSIBLE_FILE_NAME = "compressible"
+"""If the history's directory has this file, the values of checkpoints compress."""
 SHARED_FILE_KINDS = tuple(f"{verb}_shared" for verb in ("create", "append", "truncate", "replace", "remove", "read"))
 
 

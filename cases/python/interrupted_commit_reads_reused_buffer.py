@@ -13,7 +13,16 @@ import time
 import numpy
 
 from operator_support import pause_servers
-from support import IS_CONTROL, MIB, assert_true, capture_refusal, list_complete_steps, make_values, run_case, wait_until
+from support import (
+    IS_CONTROL,
+    MIB,
+    assert_true,
+    capture_refusal,
+    list_complete_steps,
+    make_values,
+    run_case,
+    wait_until,
+)
 
 ROW_COUNT, COLUMN_COUNT = 48, MIB
 

@@ -102,6 +102,7 @@ class Definition(NamedTuple):
     fill_value: bytes | None
     is_incremental: bool
     chunk_shape: Sequence[int] | None
+    compression: str | None
 
 
 class VariableProperties:
@@ -114,6 +115,8 @@ class VariableProperties:
     dims: tuple[str, ...]
     """One name per dimension, or none."""
     is_incremental: bool
+    compression: str | None
+    """`"auto"`, `"none"` or `"max"` if the definition overrides the container's setting."""
 
     def __init__(self, name: str, definition: Definition) -> None:
         self.name = name
@@ -121,6 +124,7 @@ class VariableProperties:
         self.shape = tuple(definition.shape)
         self.dims = tuple(definition.dimension_names)
         self.is_incremental = definition.is_incremental
+        self.compression = definition.compression
         self._encoded_fill_value = definition.fill_value
 
     @property

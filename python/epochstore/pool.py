@@ -36,17 +36,28 @@ class Pool(Handle[_native.Pool]):
         self._set_native(self._attach_native())
 
     def container(
-        self, name: str, create: bool = False, *, redundancy: str | None = None, history_window: float | None = None
+        self,
+        name: str,
+        create: bool = False,
+        *,
+        redundancy: str | None = None,
+        history_window: float | None = None,
+        compression: str | None = None,
     ) -> Run:
         """Open a container. With `create`, which any number of ranks may pass at once, create it if it is missing.
 
         A new container takes `redundancy` (`"16+2"` by default, `"K+2"` or `"3x"`), and `history_window`, the seconds
         for which overwritten versions stay readable by epoch unless the pool is short of space (10 by default).
+        `compression` (`"auto"` by default, `"none"` or `"max"`) applies to the values of its checkpoints.
         """
         if not create:
             return Run(self, name, self._get_native().open_container(name))
         window = None if history_window is None else convert_seconds("history_window", history_window)
-        return Run(self, name, self._get_native().open_or_create_container(name, redundancy, window))
+        return Run(self, name, self._get_native().open_or_create_container(name, redundancy, window, compression))
+
+    def set_compression(self, name: str, compression: str) -> None:
+        """Change a container's compression to `"auto"`, `"none"` or `"max"`, for handles that are opened afterwards."""
+        self._get_native().set_compression(name, compression)
 
     def list_containers(self) -> list[str]:
         """List the names of the containers."""

@@ -68,6 +68,11 @@ class Run(Container):
         """End the exemption of `pin_checkpoint`."""
         self._get_native().set_pinned(build_selector(step, id), False)
 
+    @property
+    def compression(self) -> str:
+        """The container's setting when this handle was opened: `"auto"`, `"none"` or `"max"`."""
+        return self._get_native().get_compression()
+
     def set_retention(self, keep_count: int | None) -> None:
         """Delete a checkpoint once `keep_count` newer ones have at least its step. `None` keeps all.
 

@@ -284,14 +284,24 @@ class CheckpointWriter(Handle[_LocalWriter]):
         attrs: Mapping[str, Any] | None = None,
         incremental: bool = False,
         chunks: Sequence[int] | None = None,
+        compression: str | None = None,
     ) -> VariableWriter:
         """Define a variable. Any rank may repeat an identical definition; another one raises `AlreadyExistsError`.
 
         `dtype=str` is text of up to 32 MiB. Unwritten elements read as `fill_value`, or, with `incremental`, keep the
-        values of the checkpoint that this one continues. `chunks` overrides the shape of a stored chunk.
+        values of the checkpoint that this one continues. `chunks` overrides the shape of a stored chunk, and
+        `compression` (`"auto"`, `"none"` or `"max"`) the container's setting.
         """
         return self.define_many(
-            [name], shape, dtype, dims=dims, fill_value=fill_value, attrs=attrs, incremental=incremental, chunks=chunks
+            [name],
+            shape,
+            dtype,
+            dims=dims,
+            fill_value=fill_value,
+            attrs=attrs,
+            incremental=incremental,
+            chunks=chunks,
+            compression=compression,
         )[0]
 
     def define_many(
@@ -305,6 +315,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
         attrs: Mapping[str, Any] | None = None,
         incremental: bool = False,
         chunks: Sequence[int] | None = None,
+        compression: str | None = None,
     ) -> list[VariableWriter]:
         """Like `define`, for variables that differ only in their names. If a definition is refused, none is made."""
         if isinstance(names, str):
@@ -317,6 +328,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
             encode_fill_value(fill_value, parse_type_name(type_name)),
             bool(incremental),
             None if chunks is None else [check_integer("chunks", length, 1) for length in chunks],
+            compression,
         )
         local = self._get_native()
         names = list(names)

@@ -7,8 +7,8 @@ use std::time::Duration;
 use epochstore_placement::{Placement, choose_group_count};
 use epochstore_protocol::timeouts::REVOCATION_TIMEOUT;
 use epochstore_protocol::{
-    ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role, SERVER_COUNT_MAX,
-    SERVER_COUNT_MIN, ServerId,
+    Compression, ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role,
+    SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId,
 };
 use epochstore_transport::{Connector, Credential, Payload, PoolFile, ReplyFuture};
 use futures::StreamExt;
@@ -110,6 +110,13 @@ impl Pool {
     pub async fn set_quota(&self, container_name: &str, limit_bytes: Option<u64>) -> Result<()> {
         let container = self.open_container(container_name).await?.get_id();
         self.update_service(PoolRequest::SetQuota { container, limit_bytes }).await?;
+        self.distribute_catalog().await
+    }
+
+    /// Changes the compression of a container's checkpoints, for handles that are opened afterwards. Stored data stays.
+    pub async fn set_compression(&self, container_name: &str, compression: Compression) -> Result<()> {
+        let container = self.open_container(container_name).await?.get_id();
+        self.update_service(PoolRequest::SetCompression { container, compression }).await?;
         self.distribute_catalog().await
     }
 

@@ -54,8 +54,8 @@ pub use blocking::Blocking;
 pub use bytes::Bytes;
 pub use container::{Container, ContainerHandle};
 pub use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, NewServer, ObjectId,
-    Redundancy, ServerId, ServerState, Snapshot, ValueKey,
+    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, NewServer,
+    ObjectId, Redundancy, ServerId, ServerState, Snapshot, ValueKey,
 };
 pub use epochstore_session::{Predecessor, SessionOptions};
 pub use epochstore_transport::PoolFile;

@@ -1,7 +1,8 @@
 //! The immutable properties of a variable.
 
 use epochstore_client::{ArrayDefinition, DEFAULT_CHUNK_BYTES, Error, Result, Selection};
-use serde::{Deserialize, Serialize};
+use epochstore_protocol::Compression;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::DataType;
 use crate::record::{decode_record, encode_record};
@@ -12,7 +13,7 @@ const ELEMENT_BYTES_MAX: u32 = 1 << 20;
 const LARGE_CHUNK_BYTES: u64 = 128 << 20;
 
 /// The immutable properties of a variable. Every rank that defines it must give the same ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VariableDefinition {
     /// The type of the elements.
     pub data_type: DataType,
@@ -27,6 +28,37 @@ pub struct VariableDefinition {
     pub is_incremental: bool,
     /// The shape of a chunk. `None` chooses one.
     pub chunk_shape: Option<Vec<u64>>,
+    /// Overrides the container's setting. Incremental variables and the texts of strings are never compressed.
+    pub compression: Option<Compression>,
+}
+
+/// The stored form has one byte for `is_incremental` (bit 0) and `compression` (0, or 1 plus its index, from bit 1). It
+/// takes the position of the `bool` that formats 1 to 5 have for `is_incremental`.
+impl Serialize for VariableDefinition {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { data_type, shape, dimension_names, fill_value, is_incremental, chunk_shape, compression } = self;
+        let flags = u8::from(*is_incremental) | compression.map_or(0, |setting| setting as u8 + 1) << 1;
+        (data_type, shape, dimension_names, fill_value, flags, chunk_shape).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for VariableDefinition {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (data_type, shape, dimension_names, fill_value, flags, chunk_shape): (_, _, _, _, u8, _) =
+            Deserialize::deserialize(deserializer)?;
+        let reject = || serde::de::Error::custom(format!("a variable's definition has the unknown flags {flags:#x}"));
+        let find_setting = |index: u8| Compression::ALL.get(usize::from(index)).copied().ok_or_else(reject);
+        let compression = (flags >> 1).checked_sub(1).map(find_setting).transpose()?;
+        Ok(Self {
+            data_type,
+            shape,
+            dimension_names,
+            fill_value,
+            is_incremental: flags & 1 == 1,
+            chunk_shape,
+            compression,
+        })
+    }
 }
 
 impl VariableDefinition {
@@ -40,6 +72,7 @@ impl VariableDefinition {
             fill_value: None,
             is_incremental: false,
             chunk_shape: None,
+            compression: None,
         }
     }
 
@@ -131,6 +164,10 @@ impl VariableDefinition {
             Some("the fill value of a string variable must be UTF-8".to_owned())
         } else if is_string && self.is_incremental {
             Some("a string variable cannot be incremental".to_owned())
+        } else if let Some(setting @ (Compression::Auto | Compression::Max)) =
+            self.compression.filter(|_| self.is_incremental)
+        {
+            Some(format!("an incremental variable is not compressed, so it cannot have compression={setting}"))
         } else {
             None
         }

@@ -59,6 +59,7 @@ pub use background::{
 pub use coverage::Coverage;
 pub use data_type::DataType;
 pub use definition::VariableDefinition;
+pub use epochstore_protocol::Compression;
 pub use geometry::{BoxList, Decomposition, Hyperslab, MemoryLayout};
 pub use read::PendingGet;
 pub use reader::{CheckpointReader, ReaderHandle};

@@ -244,6 +244,15 @@ module epochstore_bindings
       integer(c_size_t), value :: count
     end function
 
+    integer(c_int) function c_define_with_compression(checkpoint, list, count, compression) &
+        bind(c, name='epochstore_define_with_compression')
+      import
+      integer(c_int64_t), value :: checkpoint
+      type(variable_t), intent(in) :: list(*)
+      integer(c_size_t), value :: count
+      type(c_ptr), value :: compression
+    end function
+
     integer(c_int) function c_list_variables(checkpoint, list, count) bind(c, name='epochstore_list_variables')
       import
       integer(c_int64_t), value :: checkpoint

@@ -10,9 +10,10 @@ module epochstore_variables
 
 contains
 
-  ! Without `shape` the variable is a scalar. `fill_value` must have the variable's type.
+  ! Without `shape` the variable is a scalar. `fill_value` must have the variable's type. `compression` is 'auto',
+  ! 'none' or 'max', and overrides the container's setting.
   subroutine epochstore_define(checkpoint, name, data_type, shape, dimension_names, fill_value, incremental, &
-                               chunk_shape, status)
+                               chunk_shape, status, compression)
     integer(epochstore_handle), intent(in) :: checkpoint
     character(*), intent(in) :: name, data_type
     type(*), intent(in), optional :: shape(..), chunk_shape(..)
@@ -20,13 +21,14 @@ contains
     character(*), intent(in), optional :: dimension_names(..)
     logical, intent(in), optional :: incremental
     integer, intent(out), optional :: status
+    character(*), intent(in), optional :: compression
     call epochstore_define_variables(checkpoint, [name], data_type, shape, dimension_names, fill_value, incremental, &
-                                     chunk_shape, status)
+                                     chunk_shape, status, compression)
   end subroutine
 
   ! Defines variables that differ only in their names. If one is refused, none is defined.
   subroutine epochstore_define_variables(checkpoint, names, data_type, shape, dimension_names, fill_value, &
-                                         incremental, chunk_shape, status)
+                                         incremental, chunk_shape, status, compression)
     integer(epochstore_handle), intent(in) :: checkpoint
     character(*), intent(in) PACKED_BY_CALLER :: names(..)
     character(*), intent(in) :: data_type
@@ -35,6 +37,8 @@ contains
     character(*), intent(in), optional :: dimension_names(..)
     logical, intent(in), optional :: incremental
     integer, intent(out), optional :: status
+    character(*), intent(in), optional :: compression
+    type(c_ptr) :: compression_address
     type(arena_t) :: arena
     type(variable_t) :: variable
     type(variable_t), allocatable :: variables(:)
@@ -73,7 +77,10 @@ contains
     call store_names(arena, 'names', names, addresses, code)
     allocate (variables(size(addresses)), source=variable)
     variables%name = addresses
-    if (code == EPOCHSTORE_OK) code = c_define_variables(checkpoint, variables, size(variables, kind=c_size_t))
+    compression_address = c_null_ptr
+    if (present(compression)) compression_address = arena%store_text(compression)
+    if (code == EPOCHSTORE_OK) &
+        code = c_define_with_compression(checkpoint, variables, size(variables, kind=c_size_t), compression_address)
     call report_status(code, status)
   end subroutine
 

@@ -304,6 +304,13 @@ int epochstore_define(epochstore_handle checkpoint, const struct epochstore_vari
 // Like epochstore_define(), for `count` variables. If one is refused, none is defined.
 int epochstore_define_variables(epochstore_handle checkpoint, const struct epochstore_variable *list, size_t count);
 
+// Like epochstore_define_variables(). `compression` is "auto", "none" or "max", or NULL for the container's setting.
+// It is part of each definition.
+int epochstore_define_with_compression(epochstore_handle checkpoint,
+                                       const struct epochstore_variable *list,
+                                       size_t count,
+                                       const char *compression);
+
 // Lists the variables of a complete checkpoint in the order of their definition. The list is valid until the
 // checkpoint is closed.
 int epochstore_list_variables(epochstore_handle checkpoint, const struct epochstore_variable **list, size_t *count);

@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_int};
 use std::mem::MaybeUninit;
 use std::ptr::null;
 
-use epochstore_dataset::{DataType, VariableDefinition, VariableReader};
+use epochstore_dataset::{Compression, DataType, VariableDefinition, VariableReader};
 
 use crate::arena::{Arena, export_list};
 use crate::arguments::{
@@ -93,23 +93,42 @@ fn load_variables(reader: &Reader) -> Result<&[Variable]> {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_define(checkpoint: Handle, variable: Option<&Variable>) -> c_int {
     // SAFETY: the crate's contract.
-    run_call(|| unsafe { define_variables(checkpoint, std::slice::from_ref(require_pointer("variable", variable)?)) })
+    run_call(|| unsafe {
+        define_variables(checkpoint, std::slice::from_ref(require_pointer("variable", variable)?), None)
+    })
 }
 
 /// Like epochstore_define(), for `count` variables. If one is refused, none is defined.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_define_variables(checkpoint: Handle, list: *const Variable, count: usize) -> c_int {
     // SAFETY: the crate's contract.
-    run_call(|| unsafe { define_variables(checkpoint, read_slice("list", list, count)?) })
+    run_call(|| unsafe { define_variables(checkpoint, read_slice("list", list, count)?, None) })
+}
+
+/// Like epochstore_define_variables(). `compression` is "auto", "none" or "max", or NULL for the container's setting.
+/// It is part of each definition.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_define_with_compression(
+    checkpoint: Handle,
+    list: *const Variable,
+    count: usize,
+    compression: *const c_char,
+) -> c_int {
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe {
+        let name = (!compression.is_null()).then(|| read_text("compression", compression)).transpose()?;
+        let compression = name.map(str::parse).transpose().map_err(epochstore_client::Error::from)?;
+        define_variables(checkpoint, read_slice("list", list, count)?, compression)
+    })
 }
 
 /// Requires the crate's contract for the pointers in `variables`.
-unsafe fn define_variables(checkpoint: Handle, variables: &[Variable]) -> Result<()> {
+unsafe fn define_variables(checkpoint: Handle, variables: &[Variable], compression: Option<Compression>) -> Result<()> {
     let writer = get_writer(checkpoint)?;
     // SAFETY: the caller's guarantee.
     let definitions = variables.iter().map(|variable| unsafe {
         let name = read_text("name", variable.name)?;
-        Ok((name, variable.read_definition(name)?))
+        Ok((name, VariableDefinition { compression, ..variable.read_definition(name)? }))
     });
     Ok(writer.block_on(writer.define_variables(definitions.collect::<Result<_>>()?)).map(drop)?)
 }

@@ -70,6 +70,9 @@ static void test_batched_defines_and_puts(void) {
     CHECK_ERROR(epochstore_put_decomposed(writer, "v0", decomposition, "int32", rows, sizeof rows, 0), NOT_FOUND, "v0");
     list[VARIABLE_COUNT].name = "large";
     CHECK_OK(epochstore_define_variables(writer, list, VARIABLE_COUNT + 1));
+    CHECK_OK(epochstore_define_with_compression(writer, list, 1, NULL));
+    CHECK_ERROR(epochstore_define_with_compression(writer, list, 1, "max"), ALREADY_EXISTS, "Some(Max)");
+    CHECK_ERROR(epochstore_define_with_compression(writer, list, 1, "zstd"), INVALID_ARGUMENT, "auto, none or max");
     CHECK_ERROR(epochstore_put_decomposed(writer, "large", decomposition, "int32", rows, sizeof rows, 0),
                 INVALID_ARGUMENT, "the decomposition is for shape");
     CHECK_ERROR(epochstore_put_decomposed(writer, "v0", run, "int32", rows, sizeof rows, 0), INVALID_ARGUMENT,

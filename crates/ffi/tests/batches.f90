@@ -50,7 +50,12 @@ program batches
 
   call epochstore_begin_checkpoint(run, 1, checkpoint)
   call epochstore_define_variables(checkpoint, ['a ', 'bb'], EPOCHSTORE_INT32, [4, 3])
-  call epochstore_define(checkpoint, 'reals', EPOCHSTORE_FLOAT32, [4, 3])
+  call epochstore_define(checkpoint, 'reals', EPOCHSTORE_FLOAT32, [4, 3], compression='max  ')
+  block
+    integer :: code
+    call epochstore_define(checkpoint, 'reals', EPOCHSTORE_FLOAT32, [4, 3], status=code, compression='none')
+    if (code /= EPOCHSTORE_ERROR_ALREADY_EXISTS) error stop 'the definition lacks its compression'
+  end block
   call epochstore_define(checkpoint, 'flags', EPOCHSTORE_BOOL, [4, 3])
   call epochstore_put_decomposed(checkpoint, 'a', columns, decomposition)
   call epochstore_put(checkpoint, 'bb', -expected)

@@ -1,6 +1,7 @@
 //! Containers, snapshots and revoked credentials.
 
 mod container_map;
+mod encoded_options;
 mod snapshot_kind;
 mod snapshot_times;
 
@@ -14,7 +15,9 @@ use serde::{Deserialize, Serialize};
 pub use container_map::ContainerMap;
 pub use snapshot_kind::*;
 
-use crate::{CatalogVersion, Claims, ContainerId, CredentialId, CredentialRecord, Epoch, Quota, Redundancy};
+use crate::{
+    CatalogVersion, Claims, Compression, ContainerId, CredentialId, CredentialRecord, Epoch, Quota, Redundancy,
+};
 
 /// Upper bound of the length of a container, snapshot or array name.
 pub const NAME_BYTES_MAX: usize = 1024;
@@ -25,6 +28,7 @@ pub const DEFAULT_HISTORY_WINDOW: Duration = Duration::from_secs(10);
 
 /// The settings of a container.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "encoded_options::EncodedOptions", into = "encoded_options::EncodedOptions")]
 pub struct ContainerOptions {
     /// The widest stripe.
     pub redundancy: Redundancy,
@@ -37,6 +41,8 @@ pub struct ContainerOptions {
     /// Turn it on if small writes are limited by processor time rather than by disks, or are soon overwritten.
     /// `journal/replicate-then-encode.md` has the measurements.
     pub replicate_below_bytes: u32,
+    /// How the values of checkpoints are compressed, unless a variable has a setting of its own.
+    pub compression: Compression,
 }
 
 impl ContainerOptions {
@@ -48,7 +54,12 @@ impl ContainerOptions {
 
 impl Default for ContainerOptions {
     fn default() -> Self {
-        Self { redundancy: Redundancy::default(), history_window: DEFAULT_HISTORY_WINDOW, replicate_below_bytes: 0 }
+        Self {
+            redundancy: Redundancy::default(),
+            history_window: DEFAULT_HISTORY_WINDOW,
+            replicate_below_bytes: 0,
+            compression: Compression::default(),
+        }
     }
 }
 

@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+
 /// How writers compress the values of checkpoints. It is always lossless, and readers need no setting.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Compression {
@@ -18,6 +20,9 @@ pub enum Compression {
 }
 
 impl Compression {
+    /// Every setting, at the index `setting as usize`, which stored records contain.
+    pub const ALL: [Self; 3] = [Self::Auto, Self::None, Self::Max];
+
     /// Returns `auto`, `none` or `max`.
     pub fn get_name(self) -> &'static str {
         match self {
@@ -35,10 +40,10 @@ impl fmt::Display for Compression {
 }
 
 impl FromStr for Compression {
-    type Err = String;
+    type Err = Error;
 
-    fn from_str(name: &str) -> Result<Self, String> {
-        let setting = [Self::Auto, Self::None, Self::Max].into_iter().find(|setting| setting.get_name() == name);
-        setting.ok_or_else(|| format!("compression is {name:?}, but must be auto, none or max"))
+    fn from_str(name: &str) -> Result<Self, Error> {
+        let setting = Self::ALL.into_iter().find(|setting| setting.get_name() == name);
+        setting.ok_or_else(|| Error::InvalidArgument(format!("compression={name:?} must be auto, none or max")))
     }
 }

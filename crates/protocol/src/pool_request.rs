@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogUsage, CatalogVersion, CheckpointId, Claims, ConfigurationId, ContainerId, ContainerOptions,
+    CatalogUsage, CatalogVersion, CheckpointId, Claims, Compression, ConfigurationId, ContainerId, ContainerOptions,
     ContainerRecord, CredentialId, CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, PollSet,
     PoolMap, Quota, RunMarker, ServerId, ServerInstance, Snapshot, UsageReport,
 };
@@ -314,6 +314,13 @@ pub enum PoolRequest {
         issuer: Option<CredentialId>,
         /// See [`CredentialRecord::label`].
         label: String,
+    },
+    /// Answered by `Done`.
+    SetCompression {
+        /// The container.
+        container: ContainerId,
+        /// Its new setting.
+        compression: Compression,
     },
 }
 

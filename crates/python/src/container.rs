@@ -58,6 +58,10 @@ impl NativeContainer {
         encode(&self.get_container().export_handle())
     }
 
+    fn get_compression(&self) -> &'static str {
+        self.get_container().get_options().compression.get_name()
+    }
+
     /// Without `base`, the attempt has none.
     fn begin_checkpoint(&self, py: Python<'_>, step: i64, base: Option<SelectorTuple>) -> PyResult<NativeWriter> {
         let begin = async || {

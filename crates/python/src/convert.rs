@@ -87,11 +87,12 @@ pub(crate) fn export_snapshot(snapshot: Snapshot) -> SnapshotTuple {
     (snapshot.name, snapshot.epoch.0, snapshot.expiry_time.map(|time| time.as_secs_f64()))
 }
 
-/// The fields of a [`VariableDefinition`], with the data type as its name.
-pub(crate) type DefinitionTuple = (String, Vec<u64>, Vec<String>, Option<Vec<u8>>, bool, Option<Vec<u64>>);
+/// The fields of a [`VariableDefinition`], with the data type and the compression as their names.
+pub(crate) type DefinitionTuple =
+    (String, Vec<u64>, Vec<String>, Option<Vec<u8>>, bool, Option<Vec<u64>>, Option<String>);
 
 pub(crate) fn import_definition(definition: DefinitionTuple) -> Result<VariableDefinition> {
-    let (type_name, shape, dimension_names, fill_value, is_incremental, chunk_shape) = definition;
+    let (type_name, shape, dimension_names, fill_value, is_incremental, chunk_shape, compression) = definition;
     Ok(VariableDefinition {
         data_type: type_name.parse()?,
         shape,
@@ -99,13 +100,15 @@ pub(crate) fn import_definition(definition: DefinitionTuple) -> Result<VariableD
         fill_value,
         is_incremental,
         chunk_shape,
+        compression: compression.map(|name| name.parse()).transpose()?,
     })
 }
 
 pub(crate) fn export_definition(definition: &VariableDefinition) -> DefinitionTuple {
-    let VariableDefinition { data_type, shape, dimension_names, fill_value, is_incremental, chunk_shape } =
+    let VariableDefinition { data_type, shape, dimension_names, fill_value, is_incremental, chunk_shape, compression } =
         definition.clone();
-    (data_type.to_string(), shape, dimension_names, fill_value, is_incremental, chunk_shape)
+    let compression = compression.map(|setting| setting.to_string());
+    (data_type.to_string(), shape, dimension_names, fill_value, is_incremental, chunk_shape, compression)
 }
 
 /// An [`AttributeValue`]. An array is its type's name, its shape and its bytes.

@@ -44,17 +44,23 @@ impl NativePool {
         name: &str,
         redundancy: Option<&str>,
         history_window: Option<Duration>,
+        compression: Option<&str>,
     ) -> PyResult<NativeContainer> {
         let container = block_on(py, async || {
             let defaults = ContainerOptions::default();
             let options = ContainerOptions {
                 redundancy: redundancy.map_or(Ok(defaults.redundancy), str::parse)?,
                 history_window: history_window.unwrap_or(defaults.history_window),
+                compression: compression.map_or(Ok(defaults.compression), str::parse)?,
                 ..defaults
             };
             self.0.open_or_create_container(name, options).await
         });
         container.map(NativeContainer::new)
+    }
+
+    fn set_compression(&self, py: Python<'_>, name: &str, compression: &str) -> PyResult<()> {
+        block_on(py, async || self.0.set_compression(name, compression.parse()?).await)
     }
 
     fn list_containers(&self, py: Python<'_>) -> PyResult<Vec<String>> {

@@ -159,6 +159,7 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
             ("pinning or deleting a checkpoint", Right::Write(container))
         }
         PoolRequest::SetQuota { .. } => ("setting a quota", Right::Administer),
+        PoolRequest::SetCompression { .. } => ("setting the compression", Right::Administer),
         PoolRequest::ReportUsage(_) => ("reporting the usage of a quota", Right::Serve),
         PoolRequest::PublishUsage(_) => ("publishing the usage of a quota", Right::Serve),
         PoolRequest::ReportLogPositions(_) => ("reporting log positions", Right::Serve),

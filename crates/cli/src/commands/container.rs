@@ -1,10 +1,10 @@
-//! `container`: creation, listing, quotas and deletion.
+//! `container`: creation, listing, settings and deletion.
 
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use epochstore_client::{ContainerOptions, Redundancy};
-use epochstore_protocol::DEFAULT_HISTORY_WINDOW;
+use epochstore_protocol::{Compression, DEFAULT_HISTORY_WINDOW};
 use epochstore_server::parse_size;
 
 use crate::context::Context;
@@ -20,6 +20,9 @@ pub enum Command {
         /// K+2 erasure coding with K from 1 to 16, or 3x for three copies
         #[arg(long, default_value_t)]
         redundancy: Redundancy,
+        /// Lossless compression of checkpoints: auto (the fastest checkpoint), none, or max (the fewest bytes)
+        #[arg(long, default_value_t)]
+        compression: Compression,
         /// How long overwritten versions stay readable without a snapshot [default: 10]
         #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
         history_window: Option<Duration>,
@@ -37,6 +40,13 @@ pub enum Command {
         /// A size such as 500TiB, or none
         quota: String,
     },
+    /// Change the compression for programs that open the container afterwards
+    SetCompression {
+        /// The name
+        name: String,
+        /// auto, none or max
+        compression: Compression,
+    },
     /// List the containers
     List,
     /// Delete a container with all its data and snapshots
@@ -48,12 +58,13 @@ pub enum Command {
 
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
-        Command::Create { name, redundancy, history_window, replicate_below, quota } => {
+        Command::Create { name, redundancy, compression, history_window, replicate_below, quota } => {
             ensure!(!name.contains('/'), "container name {name:?} has a slash, which CONTAINER/ARRAY cannot express");
             let options = ContainerOptions {
                 redundancy,
                 history_window: history_window.unwrap_or(DEFAULT_HISTORY_WINDOW),
                 replicate_below_bytes: u32::try_from(replicate_below).unwrap_or(u32::MAX),
+                compression,
             };
             let pool = context.connect_pool().await?;
             pool.create_container(&name, options).await?;
@@ -67,16 +78,26 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             let limit_bytes = (quota != "none").then(|| parse_size(&quota)).transpose()?;
             Ok(context.connect_pool().await?.set_quota(&name, limit_bytes).await?)
         }
+        Command::SetCompression { name, compression } => {
+            Ok(context.connect_pool().await?.set_compression(&name, compression).await?)
+        }
         Command::List => {
             let pool = context.connect_pool().await?;
             let (records, quotas) = (pool.list_containers().await?, pool.list_quotas().await?);
             let rows = records.iter().map(|record| {
-                let ContainerOptions { redundancy, history_window, .. } = record.options;
+                let ContainerOptions { redundancy, history_window, compression, .. } = record.options;
                 let history_window = humantime::format_duration(history_window).to_string();
                 let quota = format_quota(quotas.get(&record.id).copied());
-                [record.name.clone(), redundancy.to_string(), history_window, record.snapshots.len().to_string(), quota]
+                [
+                    record.name.clone(),
+                    redundancy.to_string(),
+                    history_window,
+                    record.snapshots.len().to_string(),
+                    quota,
+                    compression.to_string(),
+                ]
             });
-            print_table(["NAME", "REDUNDANCY", "HISTORY_WINDOW", "SNAPSHOTS", "QUOTA"], rows.collect())
+            print_table(["NAME", "REDUNDANCY", "HISTORY_WINDOW", "SNAPSHOTS", "QUOTA", "COMPRESSION"], rows.collect())
         }
         Command::Delete { name } => {
             let container = context.open_container(&name).await?;

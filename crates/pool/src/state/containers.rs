@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, CredentialId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error,
+    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error,
     NAME_BYTES_MAX, Quota, RequestToken, Result, Retention, Snapshot,
 };
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,14 @@ impl ContainerTable {
             self.catalog.get_record(container)?;
             self.catalog.remove_record(container);
             self.freezes.remove(&container);
+        }
+        Ok(())
+    }
+
+    pub fn set_compression(&mut self, container: ContainerId, compression: Compression) -> Result<()> {
+        let mut record = self.clone_record(container)?;
+        if std::mem::replace(&mut record.options.compression, compression) != compression {
+            self.catalog.put_record(record);
         }
         Ok(())
     }

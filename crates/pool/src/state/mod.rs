@@ -436,6 +436,9 @@ impl PoolState {
                 self.register_credential(now, sender, *claims, *issuer, label)?
             }
             &PoolRequest::SetQuota { container, limit_bytes } => self.set_quota(container, limit_bytes)?,
+            &PoolRequest::SetCompression { container, compression } => {
+                self.containers.set_compression(container, compression)?
+            }
             PoolRequest::ReportUsage(reports) => {
                 reports.iter().try_for_each(|&report| self.record_usage(report))?;
                 return Ok(PoolReply::UsageRecorded(reports.clone()));
