@@ -2,14 +2,27 @@
 //!
 //! P is the XOR of the data blocks, and Q the sum of `2^i * D_i` in GF(256) with the polynomial 0x11d.
 
+#[cfg(target_arch = "x86_64")]
+mod fused;
+
 use std::sync::OnceLock;
 
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, PARITY_FRAGMENT_COUNT, StripeId};
+use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, StripeId, compute_crc32c};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 
-/// Overwrites `p` and `q` with the parities of two or more blocks of their length.
-pub(crate) fn compute_parity(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) {
+/// Overwrites `p` and `q` with the parities of two or more blocks of their length. Returns the CRCs of `data`, `p` and `q`,
+/// in that order, followed by zeros.
+pub(crate) fn encode_row(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) -> [u32; MEMBER_COUNT_MAX] {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(crcs) = fused::try_encode_row(data, p, q) {
+        return crcs;
+    }
+    // The checksum pass reads the row from memory, and the parity pass reads it again from the L2 cache.
+    let mut crcs = [0; MEMBER_COUNT_MAX];
+    crcs.iter_mut().zip(data).for_each(|(crc, block)| *crc = compute_crc32c(block));
     rusty_erasure::raid::pq_gen(data, p, q).expect("the blocks of one row have equal lengths");
+    crcs[data.len()..][..PARITY_FRAGMENT_COUNT].copy_from_slice(&[compute_crc32c(p), compute_crc32c(q)]);
+    crcs
 }
 
 /// Overwrites `output` with the product of `factor` and `block`, which has the same length.

@@ -1,7 +1,7 @@
 //! Encodes a payload in one pass.
 //!
-//! A row is the same block of every fragment: 256 KiB of payload at most. The checksum pass reads a row from memory,
-//! and the parity pass reads it again from the L2 cache. Headers, checksums and parities share one pooled buffer. A
+//! A row is the same block of every fragment: 256 KiB of payload at most. Its checksums and parities are computed
+//! together, so it is read from memory once. Headers, checksums and parities share one pooled buffer. A
 //! block that lies inside one payload part is referenced; only the others are copied into that buffer.
 
 use std::ops::Range;
@@ -13,7 +13,7 @@ use epochstore_protocol::{
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
-use crate::coding::compute_parity;
+use crate::coding;
 use crate::format::{CHECKSUM_BYTES, Checksum, Geometry, HEADER_BYTES};
 
 /// A shorter body is copied, which costs less than one more part in a vectored write.
@@ -149,20 +149,22 @@ impl<'a> Encoder<'a> {
     fn encode_row(&self, block: usize, buffer: &mut [u8]) {
         let data_count = self.geometry.data_count;
         let length = self.geometry.get_body_bytes(block);
-        let mut checksums = [Checksum::default(); DATA_FRAGMENT_COUNT_MAX];
-        let mut body_crc = 0;
-        for (index, checksum) in checksums[..data_count].iter_mut().enumerate() {
-            let plan = self.get_plan(index, block);
+        for plan in (0..data_count).map(|index| self.get_plan(index, block)) {
             if let Some(offset) = plan.body_offset {
                 plan.source.copy_into(self.payload, &mut buffer[offset..][..length]);
             }
-            body_crc = compute_crc32c(self.get_body(index, block, buffer));
-            *checksum = self.geometry.compute_checksum(self.id, (index, block), body_crc, &[]);
-            buffer[plan.prefix_offset..][..CHECKSUM_BYTES].copy_from_slice(checksum);
         }
-        let parity_crcs = if data_count == 1 { [body_crc; 2] } else { self.write_parity(block, buffer) };
+        let crcs = match data_count {
+            1 => [compute_crc32c(self.get_body(0, block, buffer)); MEMBER_COUNT_MAX],
+            _ => self.write_parity(block, buffer),
+        };
+        let mut checksums = [Checksum::default(); DATA_FRAGMENT_COUNT_MAX];
+        for (index, checksum) in checksums[..data_count].iter_mut().enumerate() {
+            *checksum = self.geometry.compute_checksum(self.id, (index, block), crcs[index], &[]);
+            buffer[self.get_plan(index, block).prefix_offset..][..CHECKSUM_BYTES].copy_from_slice(checksum);
+        }
         let data_checksums = checksums[..data_count].as_flattened();
-        for (index, parity_crc) in (data_count..).zip(parity_crcs) {
+        for (index, &parity_crc) in crcs.iter().enumerate().take(self.geometry.shape.get_width()).skip(data_count) {
             let checksum = self.geometry.compute_checksum(self.id, (index, block), parity_crc, data_checksums);
             let prefix = &mut buffer[self.get_plan(index, block).prefix_offset..];
             prefix[..CHECKSUM_BYTES].copy_from_slice(&checksum);
@@ -170,8 +172,8 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    /// Writes the bodies of a row's P and Q blocks, and returns their CRCs.
-    fn write_parity(&self, block: usize, buffer: &mut [u8]) -> [u32; 2] {
+    /// Writes the bodies of a row's P and Q blocks, and returns the CRCs of all its blocks.
+    fn write_parity(&self, block: usize, buffer: &mut [u8]) -> [u32; MEMBER_COUNT_MAX] {
         let data_count = self.geometry.data_count;
         let length = self.geometry.get_body_bytes(block);
         let [p_offset, q_offset] = [data_count, data_count + 1]
@@ -181,8 +183,7 @@ impl<'a> Encoder<'a> {
         let (p, q) = (&mut p[..length], &mut q[..length]);
         let data: SmallVec<[&[u8]; DATA_FRAGMENT_COUNT_MAX]> =
             (0..data_count).map(|index| self.get_body(index, block, before_p)).collect();
-        compute_parity(&data, p, q);
-        [compute_crc32c(p), compute_crc32c(q)]
+        coding::encode_row(&data, p, q)
     }
 
     /// Returns fragment `index`, with adjacent ranges of the buffer merged into one part.
