@@ -18,6 +18,7 @@ current ones.
 - [snapshots](snapshots.md): overlapping the steps of a snapshot, and cheaper small commits.
 - [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
 - [writer-streams](writer-streams.md): checkpoints as one stream per rank, with a manifest that the commit merges.
+- [fused-encoding](fused-encoding.md): checksums and parities in one pass.
 - [close-records](close-records.md): the evidence that a checkpoint's writers have finished, and its cost.
 - [tile-placement](tile-placement.md): placement by tile against placement by writer, on six workloads and two pool sizes.
 - [flow-control](flow-control.md): windows granted in receipts, payloads that wait in the kernel, and progress frames.

@@ -10,7 +10,7 @@ use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX};
 
 const VECTOR_BYTES: usize = 64;
 /// The processor's own prefetcher does not follow 16 streams across pages.
-const PREFETCH_BYTES: usize = 512;
+const PREFETCH_BYTES: usize = 256;
 
 /// Like [`super::encode_row`], but returns `None`, and writes nothing, unless the processor and the row suit the kernel.
 pub(super) fn try_encode_row(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) -> Option<[u32; MEMBER_COUNT_MAX]> {
@@ -55,7 +55,7 @@ fn encode_row(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) -> [u32; MEMBER_COUNT_
     for (offset, (p_bytes, q_bytes)) in (0..length).step_by(VECTOR_BYTES).zip(outputs) {
         let (mut p_vector, mut q_vector) = (zero, zero);
         for (block, state) in data.iter().zip(&mut data_states).rev() {
-            _mm_prefetch::<_MM_HINT_T1>(block.as_ptr().wrapping_add(offset + PREFETCH_BYTES).cast());
+            _mm_prefetch::<_MM_HINT_T0>(block.as_ptr().wrapping_add(offset + PREFETCH_BYTES).cast());
             // SAFETY: `block` has the length of `p`, which has 64 bytes at `offset`.
             let vector = unsafe { _mm512_loadu_si512(block.as_ptr().add(offset).cast()) };
             add_to_state(state, vector);
