@@ -54,6 +54,8 @@ pub struct PoolStatus {
     pub unresponsive_servers: Vec<ServerId>,
     /// The servers that are slow in the map.
     pub slow_servers: Vec<ServerId>,
+    /// The servers that are kept `Down`, or are about to be marked so, because their links have repeated outages.
+    pub flapping_servers: Vec<ServerId>,
     /// Count of `Up` servers that answered under another map version, or that precede the pool service's.
     pub stale_server_count: usize,
     /// Lower bound of the further servers that can fail at once with all data still readable and the pool still serving.
@@ -327,12 +329,17 @@ fn aggregate_status(
     if let Some(service) = service {
         status.service_leader = Some(service.leader);
         status.service_voters = service.voters;
+        status.flapping_servers = service.flapping_servers;
         status.catalog_usage = service.catalog_usage;
         for space in &mut status.containers {
             space.quota_bytes = service.quotas.get(&space.id).map(|quota| quota.limit_bytes);
         }
     }
     status.problems = list_problems(reports, &status.catalog_usage);
+    if !status.flapping_servers.is_empty() {
+        let servers = Vec::from_iter(status.flapping_servers.iter().map(ServerId::to_string)).join(", ");
+        status.problems.push(format!("flapping link, kept down until its outages end: server {servers}"));
+    }
     status.set_tolerance(placement, &Vec::from_iter(groups.into_values()), unreported_count);
     status.health = assess_health(&status);
     status
@@ -449,6 +456,7 @@ mod tests {
     fn aggregate_with_service(map: &PoolMap, reports: &[ServerStatus]) -> PoolStatus {
         let voters = (0..5).map(ServerId).collect();
         let service = ServiceStatus {
+            flapping_servers: vec![],
             leader: ServerId(0),
             voters,
             map_version: MAP_VERSION,
@@ -527,6 +535,7 @@ mod tests {
         for (voter_count, expected_count) in [(3, 0), (4, 1), (5, 2)] {
             let voters = (0..voter_count).map(ServerId).collect();
             let service = ServiceStatus {
+                flapping_servers: vec![],
                 leader: ServerId(0),
                 voters,
                 map_version: MAP_VERSION,

@@ -8,6 +8,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_membership::{DelaySamples, OutageMessage};
 use epochstore_protocol::{
     ClockReading, Incarnation, MapVersion, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold,
     encode, get_monotonic_time,
@@ -20,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::access_lease::{self, LeaseGrant};
-use crate::detector::{self, DelaySamples, Report};
+use crate::detector::{self, Report};
 use crate::format::has_pool_state;
 use crate::node::Node;
 use crate::speed::{self, SpeedMessage};
@@ -67,6 +68,8 @@ pub(crate) enum Body {
     Speed(SpeedMessage),
     /// Asks any server for an `Acknowledgment`, whose datagram names the leader.
     LeaderQuery,
+    /// Measures the outages of a link.
+    Outage(OutageMessage),
 }
 
 pub(crate) struct DatagramSocket {
@@ -155,7 +158,7 @@ fn seal_body(node: &Node, body: Body) -> Vec<u8> {
         versions: node.view.get_versions(),
         leader: node.view.get_leader().filter(|_| has_pool_state(node)),
         time_floor: node.timekeeper.clock.get_floor(),
-        delay_samples: node.detector.delays.list_samples(Instant::now()),
+        delay_samples: node.detector.delays.list_samples(),
         body,
     };
     let mut bytes = encode(&datagram);
@@ -225,7 +228,7 @@ pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSo
 
 fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
     let Datagram { sender, incarnation, versions, leader, time_floor, delay_samples, body, .. } = datagram;
-    node.detector.delays.merge_samples(Instant::now(), delay_samples);
+    node.detector.delays.merge_samples(delay_samples);
     node.timekeeper.raise_floor(time_floor);
     if let Some(leader) = leader {
         node.detector.record_leader_hint();
@@ -260,6 +263,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::Announcement(update) => node.view.offer_update(update, &sender),
         Body::Report(report) => detector::receive_report(node, report),
         Body::Heartbeat(server) => detector::receive_heartbeat(node, server),
+        Body::Outage(message) => detector::handle_outage_message(node, &sender, message),
         Body::Speed(message) => speed::handle_message(node, &node.socket.socket, &sender, message),
         Body::ClockRequest { nonce } => {
             let reading = node.timekeeper.clock.update_clock(|clock, now| clock.get_reading(now));

@@ -30,9 +30,10 @@ mod upgrade;
 mod view;
 
 pub use directory::{copy_node_files, find_foreign_entry, has_node_files, remove_node_files};
+pub use epochstore_membership::speed::ServerCounters;
 pub use files::probe_directory;
 pub use format::{DirectoryHistory, StoredData};
 pub use handle::{PoolNode, PoolNodeOptions};
-pub use speed::{ServerCounters, SpeedSource};
+pub use speed::SpeedSource;
 pub use state::{Caller, MembershipChange, PoolState};
 pub use upgrade::wait_for_pool_upgrade;

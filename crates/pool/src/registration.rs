@@ -268,6 +268,7 @@ async fn follow_own_entry(node: &Arc<Node>, instance: ServerInstance) -> Result<
             )));
         }
         if (node.options.get_disk_stall)() < HEALTHY_DISK_STALL_MAX
+            && node.detector.is_link_stable()
             && let Err(error) = call_leader::<()>(node, LeaderRequest::Readmit(instance)).await
         {
             tracing::debug!(%error, "cannot ask for readmission");

@@ -364,6 +364,8 @@ pub struct ServiceStatus {
     pub catalog_usage: Vec<CatalogUsage>,
     /// The quotas of the containers that have one.
     pub quotas: Arc<BTreeMap<ContainerId, Quota>>,
+    /// The servers whose links have repeated outages, in ascending order.
+    pub flapping_servers: Vec<ServerId>,
 }
 
 /// A server's values of the times that all servers share.

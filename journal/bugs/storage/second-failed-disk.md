@@ -6,7 +6,7 @@
 
 **Cause.** The bound on slow servers, which guards against verdicts that load causes, also refused a server that lacked space.
 
-**Fix.** The report has the cause, and `MarkFull` ignores the bound. It is a new entry, because logged `SetSpeed` entries must replay unchanged.
+**Fix.** The report has the cause, and `MarkSlow` ignores the bound. It is a new entry, because logged `SetSpeed` entries must replay unchanged.
 
 **Rejected.** A higher bound only moves the failure.
 

@@ -2,8 +2,10 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use epochstore_membership::{ANSWER_DELAY_MAX, RESPONSE_TIMEOUT_MIN};
 use epochstore_protocol::{Backoff, Result, ServerId, ServerInstance, draw_random_id};
 use epochstore_transport::{refresh_address, resolve_address};
 use futures::StreamExt;
@@ -13,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::delays::{ANSWER_DELAY_MAX, Delays, RESPONSE_TIMEOUT_MIN};
+use super::delays::Delays;
 use super::{FailureKind, choose_peers, find_instance};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
@@ -58,11 +60,11 @@ pub(super) async fn ping_until_answered(
 
 /// Notes that `server` was alive after `unresponsive_time`. The log shows how close a healthy server came to its timeout.
 pub(super) fn record_answer(node: &Node, server: ServerId, unresponsive_time: Duration) {
-    let timeout = node.detector.delays.get_response_timeout(Instant::now(), Some(server));
+    let timeout = node.detector.delays.get_response_timeout(Some(server));
     if unresponsive_time >= timeout * 2 / 3 {
         tracing::info!(%server, ?unresponsive_time, ?timeout, "a server answered pings late");
     }
-    node.detector.delays.record_answer_delay(Instant::now(), server, unresponsive_time);
+    node.detector.delays.record_answer_delay(server, unresponsive_time);
 }
 
 /// Tests a server that has left a ping unanswered for `prior_unresponsive_time`, and sends the failure kind. It then still listens for
@@ -75,36 +77,44 @@ pub(super) async fn investigate_server(
     finding_sender: oneshot::Sender<Option<FailureKind>>,
 ) {
     let (direct, start_time) = (Probe::new(&node), Instant::now());
+    let (finding, late_server) =
+        examine_server(&node, suspect.server, &address, prior_unresponsive_time, &direct).await;
     // The receiver is gone only while the node stops.
-    let _ =
-        finding_sender.send(examine_server(&node, suspect.server, &address, prior_unresponsive_time, &direct).await);
+    let _ = finding_sender.send(finding);
     if direct.get_acknowledgment_count() == 0
         && timeout(ANSWER_DELAY_MAX, direct.wait_for_acknowledgment()).await.is_ok()
         // A later answer, or one from an excluded server, is the end of a pause.
         && start_time.elapsed() <= ANSWER_DELAY_MAX
         && node.view.get_reachable_address(suspect).is_some()
     {
-        record_answer(&node, suspect.server, start_time.elapsed());
+        record_answer(&node, late_server, start_time.elapsed());
     }
 }
 
-/// Returns `None` as soon as the server answers a ping of `direct`.
+/// Returns `None` as soon as the server answers a ping of `direct`. Also returns the server that causes the delay: this
+/// one, if the relays are late too.
 async fn examine_server(
     node: &Arc<Node>,
     server: ServerId,
     address: &str,
     prior_unresponsive_time: Duration,
     direct: &Probe<'_>,
-) -> Option<FailureKind> {
+) -> (Option<FailureKind>, ServerId) {
     let mut relays = choose_peers(node, RELAY_COUNT + 1);
     relays.retain(|relay| relay != address);
     relays.truncate(RELAY_COUNT);
     let [indirect, control] = std::array::from_fn(|_| Probe::new(node));
+    let control_count = AtomicU32::new(0);
+    let find_late_server = || {
+        let are_relays_late = 2 * control.get_acknowledgment_count() < control_count.load(Ordering::Relaxed);
+        node.view.get_instance().filter(|_| are_relays_late).map_or(server, |instance| instance.server)
+    };
     let answer = ping_until_answered(node, Some(server), direct, |interval_index| {
         direct.send_ping(address);
         if (interval_index + 1).is_multiple_of(PING_COUNT_PER_RELAY_ROUND) {
             relays.iter().for_each(|relay| indirect.send_indirect_ping(relay, address));
             relays.iter().for_each(|relay| control.send_ping(relay));
+            control_count.fetch_add(relays.len() as u32, Ordering::Relaxed);
         }
     });
     let refusal = async {
@@ -125,17 +135,18 @@ async fn examine_server(
     tokio::select! {
         biased;
         unresponsive_time = answer => {
-            record_answer(node, server, prior_unresponsive_time + unresponsive_time);
-            return None;
+            record_answer(node, find_late_server(), prior_unresponsive_time + unresponsive_time);
+            return (None, server);
         }
         () = deadline => {}
-        () = refusal => return Some(FailureKind::Crashed),
+        () = refusal => return (Some(FailureKind::Crashed), server),
     }
-    match indirect.get_acknowledgment_count() {
+    let finding = match indirect.get_acknowledgment_count() {
         0 => (relays.is_empty() || control.get_acknowledgment_count() >= RELAY_ANSWER_COUNT_MIN)
             .then_some(FailureKind::Silent),
         answer_count => (answer_count >= RELAY_ANSWER_COUNT_MIN).then_some(FailureKind::Unreachable),
-    }
+    };
+    (finding, find_late_server())
 }
 
 pub(super) async fn wait_for_refusal(address: &str) {
@@ -224,7 +235,7 @@ mod tests {
         for (late_servers, expected) in [(&[][..], false), (&[1, 2], false), (&[0], true), (&[1, 2, 3], true)] {
             let delays = Delays::default();
             for &server in late_servers {
-                delays.record_answer_delay(Instant::now(), ServerId(server), ANSWER_DELAY_MAX);
+                delays.record_answer_delay(ServerId(server), ANSWER_DELAY_MAX);
             }
             let send_request = async || {
                 sleep(RESPONSE_TIMEOUT_MIN * 20).await;

@@ -16,7 +16,7 @@ use futures::future::{join_all, join3, select_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Check, FailureKind, choose_peers, start_check};
 use crate::message::{PeerRequest, call_peer};
@@ -101,7 +101,7 @@ pub(crate) async fn is_dropping_large_packets(node: &Node, server: ServerId, add
 async fn find_faulty_end(node: &Node, server: ServerId, address: &str) -> Option<FaultyEnd> {
     let directions = [Direction::ToSuspect, Direction::FromSuspect];
     let findings = join_all(directions.map(|direction| examine_direction(node, server, address, direction))).await;
-    findings.into_iter().flatten().next().filter(|_| !node.detector.delays.is_pool_congested(Instant::now()))
+    findings.into_iter().flatten().next().filter(|_| !node.detector.delays.is_pool_congested())
 }
 
 /// Returns `None` as soon as a burst is answered, or if the controls are inconclusive.

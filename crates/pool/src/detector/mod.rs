@@ -2,12 +2,14 @@
 //!
 //! Each server pings its successor in id order, and less often a random server. A late ping, or a report from a client
 //! or a group, starts an investigation with more pings, indirect pings and TCP connects. Its result goes to the pool
-//! service's leader, which checks it again before the map changes. See `journal/failure-detection.md`.
+//! service's leader, which checks it again before the map changes. A late ping also makes the server measure
+//! the outages of its own link. See `journal/failure-detection.md`.
 
 mod delays;
 mod disk;
 mod investigation;
 mod large_packets;
+mod outages;
 mod reports;
 mod timer;
 
@@ -15,20 +17,21 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_membership::{FailureKind, OutageMonitor};
 use epochstore_protocol::{Incarnation, MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use delays::DelaySamples;
 use delays::Delays;
 pub(crate) use disk::measure_disk;
 use investigation::investigate_server;
 pub(crate) use investigation::{examine_link, is_answering_pings, is_reachable_through, is_serving_requests};
 pub(crate) use large_packets::{PaddedPing, answer_padded_ping, is_dropping_large_packets, start_large_packet_check};
-pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_report};
+pub(crate) use outages::{handle_outage_message, monitor_outages};
+pub(crate) use reports::{Report, confirm_failure, confirm_unit_failure, receive_heartbeat, receive_report};
 use timer::KernelTimer;
 
 use crate::datagram::{Body, Probe, send_to_all};
@@ -49,21 +52,6 @@ const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(3);
 const LEADER_HINT_LIFETIME: Duration = Duration::from_secs(3);
 /// The minimum time between two service checks of one suspect.
 const REPEAT_DELAY: Duration = Duration::from_millis(500);
-
-/// Why a server should be marked `Down`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum FailureKind {
-    /// Its host refuses connections.
-    Crashed,
-    /// It answers neither direct nor indirect pings.
-    Silent,
-    /// It answers only indirect pings.
-    Unreachable,
-    /// It answers pings, but no requests or only small ones, or its process has not registered.
-    NotServing,
-    /// Its disk makes no progress, while those of its peers do.
-    DiskHung,
-}
 
 /// The kinds of work on one suspect, each of which runs at most once at a time.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -90,12 +78,14 @@ impl Check {
 #[derive(Default)]
 pub(crate) struct Detector {
     pub delays: Delays,
+    outages: Mutex<OutageMonitor>,
+    outage_wakeup: Notify,
     /// When each server last sent a `Heartbeat` to this one.
     heartbeat_times: Mutex<HashMap<ServerId, Instant>>,
     /// Each running confirmation of a failure holds a clone.
     confirmation_token: Arc<()>,
-    /// The last leader whose failure this voter has confirmed, and when.
-    failed_leader: Mutex<Option<(ServerInstance, Instant)>>,
+    /// The last leader whose silence this voter has confirmed, with its silent siblings, and when.
+    failed_leader_unit: Mutex<Option<(Vec<ServerInstance>, Instant)>>,
     running_checks: Mutex<HashSet<(Check, ServerInstance)>>,
     /// When a datagram last named a leader.
     leader_hint_time: Mutex<Option<Instant>>,
@@ -106,6 +96,11 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
+    /// Returns whether this server may ask for readmission.
+    pub fn is_link_stable(&self) -> bool {
+        self.outages.lock().is_link_stable(self.delays.get_time())
+    }
+
     pub fn record_leader_hint(&self) {
         *self.leader_hint_time.lock() = Some(Instant::now());
     }
@@ -127,6 +122,8 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
         }
         let mut targets = Vec::new();
         if let Some(map) = &map {
+            // The timeouts follow an extension of the pool.
+            node.detector.delays.get_units(map);
             targets.extend(choose_target(&node, map, instance.map(|instance| instance.server)));
             if tick % RANDOM_PROBE_TICK_COUNT == 0 {
                 targets.extend(choose_target(&node, map, None));
@@ -151,10 +148,13 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
         }
         let investigate_late_probes = join_all(probes.iter().map(async |(suspect, _, probe)| {
             if timeout(PROBE_TIMEOUT, probe.wait_for_acknowledgment()).await.is_err() {
+                outages::record_late_probe(&node);
                 start_investigation(&node, *suspect, PROBE_TIMEOUT);
             }
         }));
-        let interval = node.detector.delays.measure_sleep(PROBE_INTERVAL, timer.sleep(PROBE_INTERVAL));
+        // A fixed interval could miss every outage of a link that flaps with a multiple of it.
+        let interval = PROBE_INTERVAL.mul_f64(rand::random_range(0.85..1.15));
+        let interval = node.detector.delays.measure_sleep(interval, timer.sleep(interval));
         tokio::join!(interval, investigate_late_probes).0?;
 
         if probes.iter().any(|(_, _, probe)| probe.get_acknowledgment_count() == 0) {

@@ -6,31 +6,31 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_membership::{
+    RESPONSE_TIMEOUT_MIN, compute_confirmation_timeout, compute_extension, compute_sibling_timeout,
+};
 use epochstore_protocol::{ServerId, ServerInstance};
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::delays::RESPONSE_TIMEOUT_MIN;
 use super::investigation::{ping_until_answered, record_answer, wait_for_refusal};
-use super::{Check, FailureKind, choose_peers, start_check, suspect_address};
+use super::{Check, FailureKind, start_check, suspect_address};
 use crate::datagram::{Body, Probe, send_to_all};
 use crate::node::Node;
 
 const REPORT_COUNT_MAX: u32 = 8;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// More servers than this rarely fail together, but a saturated link silences all servers behind it.
-const PLAUSIBLE_FAILURE_COUNT_MAX: usize = 2;
-/// By how many response timeouts a confirmation is extended if too many servers are silent, or if the suspect still sends.
-const MASS_FAILURE_TIMEOUT_COUNT: u32 = 5;
-const HEARTBEAT_TIMEOUT_COUNT: u32 = 2;
-const EXTENSION_MAX: Duration = Duration::from_secs(6);
 /// The witnesses are the servers within this distance of the suspect's id, which often share its link, and random ones.
 const NEIGHBOUR_DISTANCE_MAX: u32 = 3;
 const RANDOM_WITNESS_COUNT: usize = 8;
 /// More concurrent confirmations share the ping rate of this many. They are all extended, so each suspect still gets as many
 /// pings as in one response timeout.
 const FULL_RATE_CONFIRMATION_COUNT: u32 = 16;
-const PING_STRIDE_MAX: u32 = MASS_FAILURE_TIMEOUT_COUNT;
+const PING_STRIDE_MAX: u32 = 5;
+/// More silent siblings of a suspect share the ping rate of this many, and each gets half as many pings in total.
+const FULL_RATE_SIBLING_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -65,7 +65,7 @@ pub(super) async fn send_reports(
     suspect: ServerInstance,
     failure_kind: FailureKind,
 ) {
-    let response_timeout = node.detector.delays.get_response_timeout(Instant::now(), Some(suspect.server));
+    let response_timeout = node.detector.delays.get_response_timeout(Some(suspect.server));
     let unresponsive_milliseconds =
         if failure_kind == FailureKind::Silent { response_timeout.as_millis() as u16 } else { 0 };
     let report = Report { reporter, suspect, failure_kind, unresponsive_milliseconds };
@@ -90,6 +90,19 @@ pub(super) async fn send_reports(
     }
 }
 
+/// Asks for this server's own exclusion. A flapping leader asks the other voters to replace it, too.
+pub(super) fn send_flapping_report(node: &Arc<Node>, instance: ServerInstance) {
+    let report = Report {
+        reporter: instance,
+        suspect: instance,
+        failure_kind: FailureKind::Flapping,
+        unresponsive_milliseconds: 0,
+    };
+    let receivers = list_deciding_addresses(node, node.get_address());
+    send_to_all(node, receivers.iter().map(String::as_str), Body::Report(report));
+    receive_report(node, report);
+}
+
 pub(crate) fn receive_report(node: &Arc<Node>, report: Report) {
     let Some(voter) = node.voter.get_voter() else { return };
     if let Some(leader) = voter.get_leader() {
@@ -98,8 +111,19 @@ pub(crate) fn receive_report(node: &Arc<Node>, report: Report) {
     let suspect_address = node.view.get_reachable_address(report.suspect);
     if let Some(leader) = node.view.get_leader().filter(|leader| Some(&leader.address) == suspect_address.as_ref()) {
         start_check(node, Check::Leadership, report.suspect, |node, address| async move {
-            if confirm_failure(&node, report.suspect, &address, report.get_unresponsive_time()).await {
-                *node.detector.failed_leader.lock() = Some((report.suspect, Instant::now()));
+            let Report { suspect, failure_kind, .. } = report;
+            let unresponsive_time = report.get_unresponsive_time();
+            let is_failed = match failure_kind {
+                FailureKind::Flapping => true,
+                FailureKind::Silent => {
+                    let failed_servers = confirm_unit_failure(&node, suspect, &address, unresponsive_time).await;
+                    let is_failed = !failed_servers.is_empty();
+                    *node.detector.failed_leader_unit.lock() = Some((failed_servers, Instant::now()));
+                    is_failed
+                }
+                _ => confirm_failure(&node, suspect, &address, unresponsive_time).await,
+            };
+            if is_failed {
                 voter.suspect_leader(leader.leadership);
             }
             None
@@ -119,11 +143,6 @@ pub(crate) fn receive_heartbeat(node: &Node, server: ServerId) {
     }
 }
 
-/// A confirmation continues the reporter's response timeout by this long.
-fn compute_confirmation_timeout(response_timeout: Duration) -> Duration {
-    response_timeout * 2 / 5
-}
-
 /// Returns whether a server that has been silent for `reported_unresponsive_time` refuses connections or stays silent.
 pub(crate) async fn confirm_failure(
     node: &Arc<Node>,
@@ -131,20 +150,13 @@ pub(crate) async fn confirm_failure(
     address: &str,
     reported_unresponsive_time: Duration,
 ) -> bool {
-    // A new leader need not repeat the confirmation that led to its election.
-    let failed_leader = *node.detector.failed_leader.lock();
-    if failed_leader.is_some_and(|(leader, time)| leader == suspect && time.elapsed() < RESPONSE_TIMEOUT_MIN) {
-        return true;
-    }
     let server = suspect.server;
-    let (probe, witnesses) = (Probe::new(node), choose_witnesses(node, server, address));
+    let (probe, witnesses) = (Probe::new(node), choose_witnesses(node, server));
     let mut relays = witnesses.iter().cycle();
     let answer = ping_until_answered(node, Some(server), &probe, |interval_index| {
-        let confirmation_count = Arc::strong_count(&node.detector.confirmation_token) as u32;
-        let stride = confirmation_count.div_ceil(FULL_RATE_CONFIRMATION_COUNT).min(PING_STRIDE_MAX);
-        if interval_index.is_multiple_of(stride) {
+        if interval_index.is_multiple_of(get_ping_stride(node)) {
             probe.send_ping(address);
-            relays.next().inspect(|relay| probe.send_indirect_ping(relay, address));
+            relays.next().inspect(|(_, relay)| probe.send_indirect_ping(relay, address));
         }
     });
     tokio::select! {
@@ -158,12 +170,75 @@ pub(crate) async fn confirm_failure(
     }
 }
 
+fn get_ping_stride(node: &Node) -> u32 {
+    let confirmation_count = Arc::strong_count(&node.detector.confirmation_token) as u32;
+    confirmation_count.div_ceil(FULL_RATE_CONFIRMATION_COUNT).min(PING_STRIDE_MAX)
+}
+
+/// Like [`confirm_failure`], but also tests the other servers of the suspect's failure unit, so that a silent rack costs one
+/// confirmation and one map version. Returns the failed servers.
+pub(crate) async fn confirm_unit_failure(
+    node: &Arc<Node>,
+    suspect: ServerInstance,
+    address: &str,
+    reported_unresponsive_time: Duration,
+) -> Vec<ServerInstance> {
+    let (Some(map), delays) = (node.view.get_map(), &node.detector.delays) else { return Vec::new() };
+    // A new leader need not repeat the confirmation that led to its election.
+    if let Some((failed_servers, time)) =
+        node.detector.failed_leader_unit.lock().take_if(|(servers, _)| servers.contains(&suspect))
+        && time.elapsed() < RESPONSE_TIMEOUT_MIN + delays.get_response_timeout(Some(suspect.server))
+    {
+        return failed_servers;
+    }
+    let siblings = delays.get_units(&map).list_siblings(&map, suspect.server);
+    let probes = Vec::from_iter(siblings.into_iter().filter_map(|sibling| {
+        Some((map.get_instance(sibling)?, map.get_server(sibling)?.address.as_str(), Probe::new(node)))
+    }));
+    let iter_unanswered = || probes.iter().filter(|(.., probe)| probe.get_acknowledgment_count() == 0);
+    let get_stride = || iter_unanswered().count().div_ceil(FULL_RATE_SIBLING_COUNT).max(1);
+    let ping_siblings = async {
+        let witnesses = choose_witnesses(node, suspect.server);
+        for interval_index in 0.. {
+            let stride = get_stride();
+            for (index, (_, address, probe)) in
+                iter_unanswered().enumerate().skip(interval_index % stride).step_by(stride)
+            {
+                probe.send_ping(address);
+                let relay =
+                    witnesses.get((index + interval_index) % witnesses.len().max(1)).filter(|_| interval_index > 0);
+                relay.inspect(|(_, relay)| probe.send_indirect_ping(relay, address));
+            }
+            sleep(delays.get_ping_interval(Some(suspect.server))).await;
+        }
+    };
+    let compute_duration = |timeout| {
+        compute_sibling_timeout(timeout, iter_unanswered().count(), probes.len()) * get_stride().div_ceil(2) as u32
+    };
+    let wait_for_siblings = async {
+        tokio::select! {
+            _ = join_all(probes.iter().map(|(.., probe)| probe.wait_for_acknowledgment())) => {}
+            () = delays.wait_for_timeout(Some(suspect.server), compute_duration) => {}
+        }
+        Ok(())
+    };
+    let confirmation =
+        async { confirm_failure(node, suspect, address, reported_unresponsive_time).await.then_some(()).ok_or(()) };
+    tokio::select! {
+        () = ping_siblings => unreachable!("the pings do not end"),
+        result = futures::future::try_join(confirmation, wait_for_siblings) => match result {
+            Ok(_) => iter_unanswered().map(|(sibling, ..)| *sibling).chain([suspect]).collect(),
+            Err(()) => Vec::new(),
+        },
+    }
+}
+
 /// Waits for as long as `server` may still answer. Returns whether witnesses answered at the end, which shows that this
 /// server's own link works.
 async fn wait_for_confirmation(
     node: &Arc<Node>,
     server: ServerId,
-    witnesses: &[String],
+    witnesses: &[(ServerId, String)],
     reported_unresponsive_time: Duration,
 ) -> bool {
     let (delays, confirmation) = (&node.detector.delays, node.detector.confirmation_token.clone());
@@ -172,19 +247,17 @@ async fn wait_for_confirmation(
         |timeout: Duration| timeout.saturating_sub(reported_unresponsive_time) + compute_confirmation_timeout(timeout);
     let mut silent_witnesses = list_silent_witnesses(node, server, witnesses, compute_remainder).await;
 
-    let silent_count = (silent_witnesses.len() + 1).max(Arc::strong_count(&confirmation) - 1);
+    let silent_servers = silent_witnesses.iter().map(|(witness, _)| *witness).chain([server]);
+    let silent_unit_count = node.view.get_map().map_or(0, |map| delays.get_units(&map).count_units(silent_servers));
+    let silent_unit_count = silent_unit_count.max(Arc::strong_count(&confirmation) - 1);
     let heartbeat_age = node.detector.heartbeat_times.lock().get(&server).map(Instant::elapsed);
-    let timeout_count = if silent_count > PLAUSIBLE_FAILURE_COUNT_MAX {
-        MASS_FAILURE_TIMEOUT_COUNT
-    } else if heartbeat_age.is_some_and(|age| age < delays.get_response_timeout(Instant::now(), Some(server))) {
-        HEARTBEAT_TIMEOUT_COUNT
-    } else {
-        0
-    };
+    let is_sending = heartbeat_age.is_some_and(|age| age < delays.get_response_timeout(Some(server)));
     // Their predecessors, which would probe them, may be silent too.
-    silent_witnesses.iter().for_each(|witness| suspect_address(node, witness));
-    if timeout_count > 0 {
-        delays.wait_for_timeout(Some(server), |timeout| (timeout * timeout_count).min(EXTENSION_MAX)).await;
+    silent_witnesses.iter().for_each(|(_, witness)| suspect_address(node, witness));
+    if !compute_extension(RESPONSE_TIMEOUT_MIN, silent_unit_count, is_sending).is_zero() {
+        delays
+            .wait_for_timeout(Some(server), |timeout| compute_extension(timeout, silent_unit_count, is_sending))
+            .await;
         silent_witnesses = list_silent_witnesses(node, server, witnesses, compute_confirmation_timeout).await;
     }
     witnesses.is_empty() || silent_witnesses.len() < witnesses.len()
@@ -194,28 +267,35 @@ async fn wait_for_confirmation(
 async fn list_silent_witnesses<'a>(
     node: &Arc<Node>,
     server: ServerId,
-    witnesses: &'a [String],
+    witnesses: &'a [(ServerId, String)],
     compute_duration: impl Fn(Duration) -> Duration,
-) -> Vec<&'a str> {
-    let probes = Vec::from_iter(witnesses.iter().map(|witness| (witness.as_str(), Probe::new(node))));
+) -> Vec<&'a (ServerId, String)> {
+    let probes = Vec::from_iter(witnesses.iter().map(|witness| (witness, Probe::new(node))));
     let iter_unanswered = || probes.iter().filter(|(_, probe)| probe.get_acknowledgment_count() == 0);
     let mut deadline = std::pin::pin!(node.detector.delays.wait_for_timeout(Some(server), compute_duration));
     loop {
-        iter_unanswered().for_each(|(witness, probe)| probe.send_ping(witness));
-        if timeout(node.detector.delays.get_ping_interval(Some(server)), &mut deadline).await.is_ok() {
+        iter_unanswered().for_each(|((_, witness), probe)| probe.send_ping(witness));
+        let interval = node.detector.delays.get_ping_interval(Some(server)) * get_ping_stride(node);
+        if timeout(interval, &mut deadline).await.is_ok() {
             return iter_unanswered().map(|(witness, _)| *witness).collect();
         }
     }
 }
 
-fn choose_witnesses(node: &Node, suspect: ServerId, suspect_address: &str) -> Vec<String> {
-    let mut witnesses = choose_peers(node, RANDOM_WITNESS_COUNT);
-    for (server, entry) in node.view.get_map().iter().flat_map(|map| map.iter_servers()) {
-        let is_neighbour = server.0.abs_diff(suspect.0) <= NEIGHBOUR_DISTANCE_MAX;
-        if is_neighbour && entry.is_reachable() && !witnesses.contains(&entry.address) {
-            witnesses.push(entry.address.clone());
-        }
-    }
-    witnesses.retain(|witness| witness != suspect_address && witness != node.get_address());
-    witnesses
+/// The siblings of `suspect` are no witnesses, because they may have failed with it.
+fn choose_witnesses(node: &Node, suspect: ServerId) -> Vec<(ServerId, String)> {
+    let Some(map) = node.view.get_map() else { return Vec::new() };
+    let units = node.detector.delays.get_units(&map);
+    let iter_candidates = || {
+        map.iter_servers().filter(|(server, entry)| {
+            entry.is_reachable()
+                && units.get_unit(*server) != units.get_unit(suspect)
+                && entry.address != node.get_address()
+        })
+    };
+    let is_neighbour = |server: ServerId| server.0.abs_diff(suspect.0) <= NEIGHBOUR_DISTANCE_MAX;
+    let distant = iter_candidates().filter(|(server, _)| !is_neighbour(*server));
+    let mut witnesses = distant.choose_multiple(&mut rand::rng(), RANDOM_WITNESS_COUNT);
+    witnesses.extend(iter_candidates().filter(|(server, _)| is_neighbour(*server)));
+    witnesses.into_iter().map(|(server, entry)| (server, entry.address.clone())).collect()
 }

@@ -21,7 +21,7 @@ use crate::raft::{Operation, convert_raft_error};
 use crate::view::Update;
 
 /// A batch of arrivals closes after this long without another: the first value if it has one change, else the second.
-const QUIET_PERIODS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(300)];
+const BATCH_IDLE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(300)];
 const BATCH_DELAY_MAX: Duration = Duration::from_secs(2);
 /// The interval between versions starts at the minimum, and doubles while changes keep coming.
 const VERSION_INTERVAL_MIN: Duration = Duration::from_millis(25);
@@ -113,14 +113,14 @@ impl Leader {
                 MembershipChange::MarkDown(_)
                 | MembershipChange::MarkDownWithinFraction(_)
                 | MembershipChange::SetSpeed(..)
-                | MembershipChange::MarkFull(..) => has_failure = true,
+                | MembershipChange::MarkSlow(..) => has_failure = true,
                 MembershipChange::Readmit(_) | MembershipChange::DeferLeadership(_) => {}
             }
             batch.push(queued);
             let deadline = if has_failure || registered.len() == server_count {
                 earliest_time
             } else {
-                (Instant::now() + QUIET_PERIODS[usize::from(batch.len() > 1)]).min(latest_time).max(earliest_time)
+                (Instant::now() + BATCH_IDLE_TIMEOUTS[usize::from(batch.len() > 1)]).min(latest_time).max(earliest_time)
             };
             next = timeout_at(deadline, queue.recv()).await.ok().flatten();
         }

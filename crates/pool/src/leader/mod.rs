@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use epochstore_membership::SuspectTable;
 use epochstore_protocol::{
     CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, Ticket, UpdateAttempt,
     VOTER_COUNT,
@@ -29,7 +30,6 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use horizons::HorizonLimits;
-pub(crate) use speed::choose_next_state;
 
 use self::lifetimes::{ClockBase, EXPIRY_INTERVAL_MIN};
 use crate::coalescer::Coalescer;
@@ -55,7 +55,7 @@ pub(crate) struct Leader {
     clock_base: tokio::sync::Mutex<Option<ClockBase>>,
     confirmation: Coalescer,
     changes: mpsc::Sender<membership::QueuedChange>,
-    suspects: Mutex<exclusion::SuspectTable>,
+    suspects: Mutex<SuspectTable>,
     /// Held from the checks of an administrator's change of the map until its commit.
     exclusion_lock: tokio::sync::Mutex<()>,
     /// Held from the checks of a change of a server's speed until its commit.
@@ -177,7 +177,15 @@ impl Leader {
                 let voters = list_voter_servers(&membership, |id| self.is_established_voter(id) && !is_unconfirmed(id));
                 let catalog_usage = self.list_catalog_usage();
                 let quotas = self.machine.read_state(|state| state.get_catalog().quotas.clone());
-                Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage, quotas }))
+                let flapping_servers = self.suspects.lock().list_flapping_servers(node.detector.delays.get_time());
+                Ok(PoolReply::Service(ServiceStatus {
+                    leader,
+                    voters,
+                    map_version,
+                    catalog_usage,
+                    quotas,
+                    flapping_servers,
+                }))
             }
             PoolRequest::DrawClientIndexes(count) => {
                 Ok(PoolReply::ClientIndex(self.client_count.fetch_add(count.into(), Ordering::Relaxed) as u32))

@@ -8,31 +8,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_membership::speed::{choose_next_state, is_slow_state_allowed};
 use epochstore_placement::Placement;
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
-use epochstore_protocol::{
-    MapVersion, PARITY_FRAGMENT_COUNT, PoolMap, Result, ServerId, ServerInstance, ServerState, SlowCause,
-};
+use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance, ServerState, SlowCause};
 
 use super::Leader;
 use super::redundancy::fetch_group_statuses;
 use crate::MembershipChange;
 use crate::node::{Node, run_with_timeout};
-use crate::state::is_another_slow_server_allowed;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Returns the next state of a server that is up, or `None` if `state` agrees with `is_slow`.
-pub(crate) fn choose_next_state(state: ServerState, is_slow: bool) -> Option<ServerState> {
-    match (state, is_slow) {
-        (ServerState::Slow, true) => None,
-        (_, true) => Some(ServerState::Slow),
-        (ServerState::Slow, false) => Some(ServerState::SlowBackup),
-        (ServerState::SlowBackup, false) => Some(ServerState::Recovered),
-        (ServerState::Returning, false) => Some(ServerState::Up),
-        (_, false) => None,
-    }
-}
 
 impl Leader {
     /// The server repeats its report until the map agrees, so one can be dropped at any step.
@@ -45,7 +31,7 @@ impl Leader {
     ) {
         // A change stops groups until they have reached the pool service and their clients have the new map. Under
         // congestion, that can take longer than a client's timeout.
-        if node.detector.delays.is_pool_congested(tokio::time::Instant::now()) {
+        if node.detector.delays.is_pool_congested() {
             return;
         }
         let Ok(_exclusive) = self.speed_lock.try_lock() else { return };
@@ -64,19 +50,12 @@ impl Leader {
         cause: Option<SlowCause>,
     ) -> Result<()> {
         let (is_slow, map) = (cause.is_some(), self.get_map()?);
-        let is_bound_ignored = match cause {
-            Some(SlowCause::AvailableSpace) => true,
-            // TCP carries almost nothing over a lossy link, so any pool avoids as many such servers as may fail.
-            Some(SlowCause::PacketLoss) => {
-                map.servers.iter().filter(|entry| entry.state.is_slow()).count() < PARITY_FRAGMENT_COUNT
-            }
-            _ => false,
-        };
         let entry =
             map.get_server(server).filter(|entry| entry.changed_version == changed_version && entry.state.is_up());
-        let Some(entry) = entry.filter(|entry| {
-            !is_slow || is_bound_ignored || entry.state.is_slow() || is_another_slow_server_allowed(&map)
-        }) else {
+        let units = node.detector.delays.get_units(&map);
+        let Some(entry) =
+            entry.filter(|_| cause.is_none_or(|cause| is_slow_state_allowed(&map, &units, server, cause)))
+        else {
             return Ok(());
         };
         let Some(mut state) = choose_next_state(entry.state, is_slow) else { return Ok(()) };
@@ -90,7 +69,7 @@ impl Leader {
         }
         tracing::warn!(%server, ?state, "changing the speed of a server");
         let instance = ServerInstance { server, incarnation: entry.incarnation };
-        let create_change = if is_bound_ignored { MembershipChange::MarkFull } else { MembershipChange::SetSpeed };
+        let create_change = if is_slow { MembershipChange::MarkSlow } else { MembershipChange::SetSpeed };
         self.change_membership(create_change(instance, state)).await
     }
 }

@@ -4,23 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochstore_membership::speed::{FIRST_DELAY_MIN, SAMPLE_INTERVALS, compute_rate, is_recovered};
 use epochstore_protocol::{Backoff, Error, Result, SlowCause, SlowEvidence};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::judge::{COMMIT_MICROSECONDS_MIN, DELAY_MICROSECONDS_MIN, DELAY_SAMPLE_COUNT, LOSS_PERCENTAGE_MIN};
-use super::rates::compute_rate;
-use super::{SAMPLE_INTERVALS, SpeedMessage, SpeedSource, choose_fast_peers};
+use super::{SpeedMessage, SpeedSource, choose_fast_peers};
 use crate::datagram::{Body, send_to_all};
 use crate::message::{PeerRequest, call_peer, encode_reply};
 use crate::node::Node;
 
-/// The delay before the first test doubles with each relapse, from the minimum to the maximum.
-const FIRST_DELAY_MIN: Duration = Duration::from_secs(4);
-const FIRST_DELAY_MAX: Duration = Duration::from_secs(1024);
-/// Each period of this length without slowness halves that delay.
-const STABLE_PERIOD: Duration = Duration::from_secs(300);
 /// The delay between tests doubles from `FIRST_DELAY_MIN` to this.
 const TEST_DELAY_MAX: Duration = Duration::from_secs(16);
 /// A test waits until the pool is not busy in this many consecutive samples, or for the timeout.
@@ -31,8 +25,6 @@ const MEASUREMENT_DURATION: Duration = Duration::from_millis(400);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
 const LOADING_PEER_COUNT: usize = 8;
 const TRANSFER_BYTES: usize = 64 << 10;
-/// A recovered rate is at least this percentage of the peers'. That is above every threshold of slowness.
-const RECOVERED_RATE_PERCENTAGE: u64 = 75;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LoadRequest {
@@ -40,26 +32,6 @@ pub(crate) enum LoadRequest {
     Measure(SlowCause),
     /// Answered by `Bytes`, which are padding if the request has none.
     Transfer(Bytes),
-}
-
-#[derive(Default)]
-pub(super) struct RelapseHistory {
-    delay: Duration,
-    recovery_time: Duration,
-}
-
-impl RelapseHistory {
-    /// Returns the delay before the first test.
-    pub fn record_relapse(&mut self, now: Duration) -> Duration {
-        let stable_period_count = now.saturating_sub(self.recovery_time).div_duration_f64(STABLE_PERIOD).floor();
-        self.delay =
-            self.delay.mul_f64(2.0 * 0.5_f64.powf(stable_period_count)).clamp(FIRST_DELAY_MIN, FIRST_DELAY_MAX);
-        self.delay
-    }
-
-    pub fn record_recovery(&mut self, now: Duration) {
-        self.recovery_time = now;
-    }
 }
 
 pub(super) async fn wait_for_recovery(
@@ -76,14 +48,14 @@ pub(super) async fn wait_for_recovery(
     let mut backoff = Backoff::new(FIRST_DELAY_MIN, TEST_DELAY_MAX);
     loop {
         let delay = backoff.take_mean_delay();
-        if is_awaiting_leader(node) && node.speed.state.lock().judge.congestion.is_congested() {
+        if is_awaiting_leader(node) && node.speed.state.lock().is_pool_congested() {
             return;
         }
         let _ = timeout(BUSY_POOL_TIMEOUT, wait_for_idle_pool(node)).await;
         match test_recovery(node, device_index.unwrap_or(0), evidence, delay == TEST_DELAY_MAX).await {
             Ok(true) => return,
             Ok(false) => sleep(delay).await,
-            // Without a probing load, the next real one decides, and a relapse doubles `first_delay`.
+            // Without a probing load, the next real one decides, and a recurrence doubles `first_delay`.
             Err(error) => return tracing::warn!(%error, "cannot run a probing load"),
         }
     }
@@ -98,13 +70,13 @@ fn is_marked_slow(node: &Node) -> bool {
     node.view.get_map().zip(node.view.get_instance()).is_some_and(|(map, instance)| map.is_slow(instance.server))
 }
 
-/// A return costs two changes of the map, and a relapse a third. Doing without one server costs a job less.
+/// A return costs two changes of the map, and a recurrence a third. Doing without one server costs a job less.
 async fn wait_for_idle_pool(node: &Node) {
     let mut idle_count = 0;
     while idle_count < IDLE_SAMPLE_COUNT && is_marked_slow(node) {
         node.speed.extend_activity();
         sleep(SAMPLE_INTERVALS[0]).await;
-        idle_count = if node.speed.state.lock().judge.is_pool_busy() { 0 } else { idle_count + 1 };
+        idle_count = if node.speed.state.lock().is_pool_busy() { 0 } else { idle_count + 1 };
     }
 }
 
@@ -115,28 +87,21 @@ async fn test_recovery(
     is_overdue: bool,
 ) -> Result<bool> {
     let (monitor, cause) = (&node.speed, evidence.cause);
-    let is_recovered = |value: u64, peer_value: u64| match cause {
-        SlowCause::PacketLoss => value < LOSS_PERCENTAGE_MIN / 3 || value <= peer_value,
-        SlowCause::ResponseDelay => value < DELAY_MICROSECONDS_MIN / 2 || value / 2 <= peer_value,
-        SlowCause::CommitLatency => value < COMMIT_MICROSECONDS_MIN / 2 || value / 2 <= peer_value,
-        _ => value >= peer_value / 100 * RECOVERED_RATE_PERCENTAGE,
-    };
     if matches!(cause, SlowCause::PacketLoss | SlowCause::ResponseDelay) {
-        let duration = SAMPLE_INTERVALS[0] * DELAY_SAMPLE_COUNT as u32;
-        monitor.state.lock().loss_test_deadline = monitor.get_time() + duration + SAMPLE_INTERVALS[0];
+        let duration = monitor.state.lock().begin_loss_test(monitor.get_time());
         sleep(duration).await;
-        let current = monitor.state.lock().judge.measure_probes(monitor.get_time(), cause);
-        return Ok(current.is_some_and(|current| is_recovered(current.value, current.peer_value)));
+        let current = monitor.state.lock().measure_probes(monitor.get_time(), cause);
+        return Ok(current.is_some_and(|current| is_recovered(cause, current.value, current.peer_value)));
     }
     let value = measure_under_load(node, device_index, cause).await?;
     tracing::info!(?cause, value, evidence.peer_value, "ran a probing load");
-    if is_recovered(value, evidence.peer_value) {
+    if is_recovered(cause, value, evidence.peer_value) {
         return Ok(true);
     }
     // The peers' value may be out of date, or beyond what a probing load reaches. The same load on a peer shows that.
     let Some((_, peer)) = choose_fast_peers(node, usize::from(is_overdue)).pop() else { return Ok(false) };
     let peer_value = node.call_server(&peer, PeerRequest::Load(LoadRequest::Measure(cause)), LOAD_TIMEOUT).await;
-    Ok(peer_value.is_ok_and(|peer_value| is_recovered(value, peer_value)))
+    Ok(peer_value.is_ok_and(|peer_value| is_recovered(cause, value, peer_value)))
 }
 
 /// Returns a rate or the commit latency under a probing load. A rate includes the clients' traffic.
@@ -154,7 +119,7 @@ async fn measure_under_load(node: &Arc<Node>, device_index: usize, cause: SlowCa
     let is_upload = cause == SlowCause::ReceiveRate;
     let count_bytes = || {
         let counters = source.get_counters();
-        *node.speed.state.lock().judge.get_probing_bytes(is_upload)
+        *node.speed.state.lock().get_probing_bytes(is_upload)
             + if is_upload { counters.received } else { counters.sent }.byte_count
     };
     request_link_load(node, cause);
@@ -207,12 +172,12 @@ fn measure_device(source: &dyn SpeedSource, device_index: usize, cause: SlowCaus
 
 pub(crate) async fn handle_load_request(node: &Arc<Node>, request: LoadRequest) -> Result<Bytes> {
     Ok(match request {
-        LoadRequest::Measure(_) if node.speed.state.lock().judge.summary.is_saturated() => {
+        LoadRequest::Measure(_) if node.speed.state.lock().get_summary().is_saturated() => {
             return Err(Error::Unavailable(format!("server {} is too busy for a probing load", node.get_address())));
         }
         LoadRequest::Measure(cause) => encode_reply(&measure_under_load(node, 0, cause).await?),
         LoadRequest::Transfer(padding) => {
-            *node.speed.state.lock().judge.get_probing_bytes(!padding.is_empty()) += TRANSFER_BYTES as u64;
+            *node.speed.state.lock().get_probing_bytes(!padding.is_empty()) += TRANSFER_BYTES as u64;
             encode_reply(&make_padding(padding.is_empty()))
         }
     })

@@ -45,8 +45,8 @@ pub(crate) use quota::StoredQuotas;
 use quota::UsageTable;
 pub(crate) use recovery::Reconstruction;
 pub use servers::MembershipChange;
+pub(crate) use servers::ServerChange;
 use servers::ServerTable;
-pub(crate) use servers::{ServerChange, is_another_slow_server_allowed};
 use tokens::{TokenKey, TokenTable};
 
 use crate::access_lease::FormerPollSets;

@@ -12,10 +12,6 @@ use serde::{Deserialize, Serialize};
 
 /// Upper bound of the length of an address or a fault domain name.
 const LABEL_BYTES_MAX: usize = 255;
-/// At most one in this many servers is slow. If more appear to be, the pool is busy.
-const SLOW_FRACTION_DIVISOR: usize = 16;
-/// In a small pool, up to this many can be slow although they exceed the fraction: one per `SERVER_COUNT_MIN` servers.
-const SLOW_COUNT_ALLOWANCE: usize = 2;
 /// How many map versions and incarnations a recovery takes for used by the log entries that were lost.
 const LOST_VERSION_COUNT: u32 = 100_000;
 
@@ -41,9 +37,8 @@ pub enum MembershipChange {
     DeferLeadership(ServerInstance),
     /// Marks a failed instance `Down`, unless automatic exclusion is paused.
     MarkDown(ServerInstance),
-    /// Like `SetSpeed` to a slow state, however many are slow. Load cannot cause a lack of space, and a full member stops
-    /// all writes. A member with a lossy link stops them too.
-    MarkFull(ServerInstance, ServerState),
+    /// Moves an instance that is up to `Slow` or `SlowBackup`. The leader has checked the count of slow servers.
+    MarkSlow(ServerInstance, ServerState),
 }
 
 /// A change that the pool service's leader has checked against the groups' reports or layouts.
@@ -249,7 +244,7 @@ impl ServerTable {
             | MembershipChange::MarkDown(instance)
             | MembershipChange::MarkDownWithinFraction(instance)
             | MembershipChange::SetSpeed(instance, _)
-            | MembershipChange::MarkFull(instance, _)
+            | MembershipChange::MarkSlow(instance, _)
             | MembershipChange::DeferLeadership(instance)
             | MembershipChange::Readmit(instance)) = *change;
             if self.map.get_instance(instance.server) != Some(instance) {
@@ -283,7 +278,7 @@ impl ServerTable {
                         self.change_entry(index, version).state = state;
                     }
                 }
-                MembershipChange::MarkFull(_, state) => {
+                MembershipChange::MarkSlow(_, state) => {
                     if entry.state.is_up() && state.is_slow() && state != entry.state {
                         self.change_entry(index, version).state = state;
                     }
@@ -410,10 +405,11 @@ impl ServerTable {
     }
 }
 
-pub(crate) fn is_another_slow_server_allowed(map: &PoolMap) -> bool {
+/// The rule of `SetSpeed` in logs from before disk format 6, which ignored fault domains.
+fn is_another_slow_server_allowed(map: &PoolMap) -> bool {
     let up_count = map.servers.iter().filter(|entry| entry.state.is_up()).count();
     let slow_count = map.servers.iter().filter(|entry| entry.state.is_slow()).count();
-    slow_count < (up_count / SERVER_COUNT_MIN).min(SLOW_COUNT_ALLOWANCE).max(up_count / SLOW_FRACTION_DIVISOR)
+    slow_count < (up_count / SERVER_COUNT_MIN).min(2).max(up_count / 16)
 }
 
 fn validate_server(NewServer { address, fault_domain }: &NewServer) -> Result<()> {

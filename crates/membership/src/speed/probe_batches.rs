@@ -1,7 +1,7 @@
-//! Measures packet loss and queueing with *trains*: several probes that go to one peer back to back. No I/O.
+//! Measures packet loss and queueing with *batches*: several probes that go to one peer back to back.
 //!
-//! Only a train with an answer counts, so a dead, paused or late peer causes no loss. A full queue tends to drop a whole
-//! train too, whereas a faulty link drops single packets.
+//! Only a batch with an answer counts, so a dead, paused or late peer causes no loss. A full queue tends to drop a whole
+//! batch too, whereas a faulty link drops single packets.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,15 +10,15 @@ use epochstore_protocol::ServerId;
 
 use super::quartiles::compute_quartiles;
 
-const TRAIN_COUNT_MAX: usize = 32;
+const BATCH_COUNT_MAX: usize = 32;
 const ROUND_TRIP_COUNT: usize = 7;
-const TRAIN_LIFETIME: Duration = Duration::from_secs(2);
-/// A train is complete this long after its last answer.
+const BATCH_LIFETIME: Duration = Duration::from_secs(2);
+/// A batch is complete this long after its last answer.
 const SETTLE_DELAY: Duration = Duration::from_millis(30);
 /// A round trip shows a queue if it exceeds twice the shortest one by this much.
 const QUEUE_DELAY_MIN: Duration = Duration::from_micros(500);
 
-struct Train {
+struct ProbeBatch {
     id: u64,
     peer: ServerId,
     send_time: Duration,
@@ -38,21 +38,22 @@ pub(super) struct Loss {
 }
 
 #[derive(Default)]
-pub(super) struct TrainTable {
-    trains: VecDeque<Train>,
+pub(super) struct ProbeBatchTable {
+    batches: VecDeque<ProbeBatch>,
     next_id: u64,
     round_trip_min: Option<Duration>,
 }
 
-impl TrainTable {
-    /// Returns the id of a new train of up to 8 probes.
-    pub fn begin_train(&mut self, now: Duration, peer: ServerId, length: u8) -> u64 {
-        if self.trains.len() == TRAIN_COUNT_MAX {
-            self.trains.pop_front();
+impl ProbeBatchTable {
+    /// Returns the id of a new batch of up to 8 probes.
+    pub fn begin_batch(&mut self, now: Duration, peer: ServerId, length: u8) -> u64 {
+        assert!(u32::from(length) <= u8::BITS, "length={length} exceeds the answer mask");
+        if self.batches.len() == BATCH_COUNT_MAX {
+            self.batches.pop_front();
         }
         self.next_id += 1;
         let id = self.next_id;
-        self.trains.push_back(Train {
+        self.batches.push_back(ProbeBatch {
             id,
             peer,
             send_time: now,
@@ -64,49 +65,49 @@ impl TrainTable {
         id
     }
 
-    /// `hold_duration` is the time for which the probe and its answer waited for threads. Returns the train's peer.
+    /// `hold_duration` is the time for which the probe and its answer waited for threads. Returns the batch's peer.
     pub fn record_answer(&mut self, now: Duration, id: u64, index: u8, hold_duration: Duration) -> Option<ServerId> {
-        let train = self.trains.iter_mut().find(|train| train.id == id && index < train.length)?;
-        let round_trip = now.saturating_sub(train.send_time).saturating_sub(hold_duration);
-        (train.answers, train.last_answer_time) = (train.answers | 1 << index, now);
-        for minimum in [&mut train.round_trip, &mut self.round_trip_min] {
+        let batch = self.batches.iter_mut().find(|batch| batch.id == id && index < batch.length)?;
+        let round_trip = now.saturating_sub(batch.send_time).saturating_sub(hold_duration);
+        (batch.answers, batch.last_answer_time) = (batch.answers | 1 << index, now);
+        for minimum in [&mut batch.round_trip, &mut self.round_trip_min] {
             *minimum = Some(minimum.map_or(round_trip, |minimum| minimum.min(round_trip)));
         }
-        Some(train.peer)
+        Some(batch.peer)
     }
 
-    pub fn expire_trains(&mut self, now: Duration) {
-        self.trains.retain(|train| train.send_time + TRAIN_LIFETIME > now);
+    pub fn expire_batches(&mut self, now: Duration) {
+        self.batches.retain(|batch| batch.send_time + BATCH_LIFETIME > now);
     }
 
-    /// Returns whether a train that was sent at or after `start_time` lacks some of its answers.
-    pub fn has_partial_train(&self, start_time: Duration) -> bool {
-        let is_partial = |train: &Train| (1..train.length.into()).contains(&train.answers.count_ones());
-        self.trains.iter().any(|train| train.send_time >= start_time && is_partial(train))
+    /// Returns whether a batch that was sent at or after `start_time` lacks some of its answers.
+    pub fn has_partial_batch(&self, start_time: Duration) -> bool {
+        let is_partial = |batch: &ProbeBatch| (1..batch.length.into()).contains(&batch.answers.count_ones());
+        self.batches.iter().any(|batch| batch.send_time >= start_time && is_partial(batch))
     }
 
     /// Omits the worst quarter of the peers, so that the result is a loss of this server's own link.
     pub fn compute_own_loss(&self, now: Duration) -> Loss {
-        self.compute_loss(now, TRAIN_COUNT_MAX, |peer_count| peer_count * 3 / 4)
+        self.compute_loss(now, BATCH_COUNT_MAX, |peer_count| peer_count * 3 / 4)
     }
 
     /// Is more recent and omits less, so that a congestion of all links shows here before it does in the own loss.
     pub fn compute_reference_loss(&self, now: Duration) -> Loss {
-        self.compute_loss(now, TRAIN_COUNT_MAX / 3, |peer_count| peer_count.saturating_sub(1))
+        self.compute_loss(now, BATCH_COUNT_MAX / 3, |peer_count| peer_count.saturating_sub(1))
     }
 
-    fn compute_loss(&self, now: Duration, train_count: usize, count_retained_peers: fn(usize) -> usize) -> Loss {
+    fn compute_loss(&self, now: Duration, batch_count: usize, count_retained_peers: fn(usize) -> usize) -> Loss {
         let mut counts_by_peer = BTreeMap::<_, (u64, u64)>::new();
-        for train in self
-            .trains
+        for batch in self
+            .batches
             .iter()
             .rev()
-            .take(train_count)
-            .filter(|train| train.answers != 0 && train.last_answer_time + SETTLE_DELAY <= now)
+            .take(batch_count)
+            .filter(|batch| batch.answers != 0 && batch.last_answer_time + SETTLE_DELAY <= now)
         {
-            let (lost_count, probe_count) = counts_by_peer.entry(train.peer).or_default();
-            *lost_count += u64::from(train.length) - u64::from(train.answers.count_ones());
-            *probe_count += u64::from(train.length);
+            let (lost_count, probe_count) = counts_by_peer.entry(batch.peer).or_default();
+            *lost_count += u64::from(batch.length) - u64::from(batch.answers.count_ones());
+            *probe_count += u64::from(batch.length);
         }
         let mut counts = Vec::from_iter(counts_by_peer.into_values());
         counts.sort_by_key(|(lost_count, probe_count)| 1000 * lost_count / probe_count);
@@ -117,7 +118,7 @@ impl TrainTable {
 
     /// Returns the quartiles of the last round trips, without the time in which threads did not run.
     pub fn compute_round_trips(&self) -> [Duration; 3] {
-        compute_quartiles(self.trains.iter().rev().filter_map(|train| train.round_trip).take(ROUND_TRIP_COUNT), 1)
+        compute_quartiles(self.batches.iter().rev().filter_map(|batch| batch.round_trip).take(ROUND_TRIP_COUNT), 1)
             .unwrap_or_default()
     }
 

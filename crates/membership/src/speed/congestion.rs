@@ -1,4 +1,4 @@
-//! Whether the whole pool is congested: its network, its processors or its shared disks. No I/O.
+//! Whether the whole pool is congested: its network, its processors or its shared disks.
 //!
 //! Servers then differ for many seconds through no fault of theirs, and probes and changes of speed add to the load.
 

@@ -1,4 +1,4 @@
-//! Turns the totals of a link or a device into recent rates and latencies. No I/O.
+//! Turns the totals of a link or a device into recent rates and latencies.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -81,7 +81,8 @@ impl RateHistory {
     }
 }
 
-pub(super) fn compute_rate(byte_count: u64, duration: Duration) -> u64 {
+/// Returns bytes per second.
+pub fn compute_rate(byte_count: u64, duration: Duration) -> u64 {
     (byte_count as f64 / duration.as_secs_f64()) as u64
 }
 

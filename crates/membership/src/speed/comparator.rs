@@ -1,4 +1,4 @@
-//! Compares a server's measurements with those of its peers. No I/O.
+//! Compares a server's measurements with those of its peers.
 //!
 //! Latency under load cannot tell a slow server from the busiest one of a healthy pool, where the whole queue collects
 //! too. Capacity can: the rate at which a resource works while it has a backlog.
@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ServerCounters;
 use super::congestion::CongestionHistory;
+use super::probe_batches::ProbeBatchTable;
 use super::quartiles::compute_quartiles;
 use super::rates::{DeviceHistory, LinkHistory, RATE_WINDOW, Rate};
-use super::trains::TrainTable;
 
 const PEER_COUNT_MIN: usize = 3;
 /// Only the newest summaries count, because the load of a checkpoint begins at once.
@@ -57,7 +57,7 @@ pub(super) const RATE_CAUSES: [SlowCause; 4] =
 
 /// What a server tells its peers about itself. Of several devices it describes the median one.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Summary {
+pub struct Summary {
     receive: Rate,
     send: Rate,
     write: Rate,
@@ -71,6 +71,7 @@ pub(crate) struct Summary {
 }
 
 impl Summary {
+    /// Returns whether the link or a device has a backlog.
     pub fn is_saturated(&self) -> bool {
         self.list_rates().iter().any(|rate| rate.is_saturated)
     }
@@ -91,8 +92,8 @@ struct Suspicion {
 }
 
 #[derive(Default)]
-pub(super) struct Judge {
-    pub trains: TrainTable,
+pub(super) struct PeerComparator {
+    pub batches: ProbeBatchTable,
     pub summary: Summary,
     pub congestion: CongestionHistory,
     receive: LinkHistory,
@@ -104,7 +105,7 @@ pub(super) struct Judge {
     suspicions: BTreeMap<Subject, (f64, u64)>,
 }
 
-impl Judge {
+impl PeerComparator {
     pub fn record_summary(&mut self, now: Duration, peer: ServerId, summary: Summary) {
         self.peers.insert(peer, (now, summary));
         let oldest = self.peers.iter().min_by_key(|(_, (time, _))| *time).map(|(peer, _)| *peer);
@@ -113,7 +114,7 @@ impl Judge {
 
     /// `timer_delay` is how late this sample is taken, or `None` on an idle server.
     pub fn add_sample(&mut self, now: Duration, counters: &ServerCounters, timer_delay: Option<Duration>) {
-        self.trains.expire_trains(now);
+        self.batches.expire_batches(now);
         self.peers.retain(|_, (time, _)| *time + SUMMARY_LIFETIME + timer_delay.unwrap_or_default() > now);
         self.receive.add_sample(now, counters.received);
         self.send.add_sample(now, counters.sent);
@@ -121,7 +122,7 @@ impl Judge {
         self.devices.iter_mut().zip(&counters.devices).for_each(|(device, counters)| device.add_sample(now, *counters));
         // A busy server's own queue is no fault.
         let is_saturated = self.receive.transfers.rate.is_saturated || self.send.transfers.rate.is_saturated;
-        let round_trip = if is_saturated { Duration::ZERO } else { self.trains.compute_round_trips()[0] };
+        let round_trip = if is_saturated { Duration::ZERO } else { self.batches.compute_round_trips()[0] };
         self.delays.truncate(timer_delay.map_or(0, |_| DELAY_SAMPLE_COUNT - 1));
         timer_delay.into_iter().for_each(|delay| self.delays.push_front((delay + round_trip).as_micros() as u64));
 
@@ -131,7 +132,7 @@ impl Judge {
             rates.get(rates.len() / 2).copied().unwrap_or_default()
         };
         let commits = self.devices.iter().filter_map(|device| Some(device.commit?.microseconds));
-        let loss = self.trains.compute_reference_loss(now);
+        let loss = self.batches.compute_reference_loss(now);
         self.summary = Summary {
             receive: self.receive.transfers.compute_rate(),
             send: self.send.transfers.compute_rate(),
@@ -188,8 +189,8 @@ impl Judge {
     }
 
     /// Returns a saturated resource, the link first, in which any peer is far faster. That precedes a suspicion.
-    pub fn find_doubtful_rate(&self) -> Option<SlowCause> {
-        let is_doubtful = |index: usize| {
+    pub fn find_low_rate(&self) -> Option<SlowCause> {
+        let is_low = |index: usize| {
             let (own, get_threshold) =
                 (self.summary.list_rates()[index], |peer: Rate| peer.capacity / 100 * SLOW_RATE_PERCENTAGES[1]);
             let faster_count = self.count_peers(|peer| own.capacity < get_threshold(peer.list_rates()[index]));
@@ -197,8 +198,8 @@ impl Judge {
             let is_pool_saturated = self.are_most_peers_saturated(|peer| peer.list_rates()[index]);
             own.is_saturated && faster_count > if is_pool_saturated { self.peers.len() * 3 / 4 } else { 0 }
         };
-        let first_index = if self.trains.has_queue() { 0 } else { 2 };
-        (first_index..RATE_CAUSES.len()).find(|&index| is_doubtful(index)).map(|index| RATE_CAUSES[index])
+        let first_index = if self.batches.has_queue() { 0 } else { 2 };
+        (first_index..RATE_CAUSES.len()).find(|&index| is_low(index)).map(|index| RATE_CAUSES[index])
     }
 
     /// Returns the total of the probing loads that this server has received, or sent.
@@ -206,7 +207,7 @@ impl Judge {
         if is_received { &mut self.receive.probing_bytes } else { &mut self.send.probing_bytes }
     }
 
-    /// Returns whether a probing load is worth its traffic. In a congested pool, it must be all that a verdict lacks.
+    /// Returns whether a probing load is worth its traffic. In a congested pool, it must be all that the evidence lacks.
     pub fn is_link_test_allowed(&self, cause: SlowCause) -> bool {
         !self.congestion.is_congested()
             || self.suspicions.get(&(None, cause)).is_some_and(|&(fraction, _)| fraction >= 1.0)
@@ -222,7 +223,7 @@ impl Judge {
             SlowCause::PacketLoss => summary.loss_percentage,
             _ => summary.delay_microseconds,
         };
-        let loss = Some(self.trains.compute_own_loss(now)).filter(|loss| loss.probe_count >= LOSS_PROBE_COUNT_MIN);
+        let loss = Some(self.batches.compute_own_loss(now)).filter(|loss| loss.probe_count >= LOSS_PROBE_COUNT_MIN);
         let own = Summary { loss_percentage: loss.map(|loss| loss.percentage), ..self.summary };
         Some(SlowEvidence { cause, value: get_value(&own)?, peer_value: self.compare_peers(get_value)?[1] })
     }
@@ -267,14 +268,14 @@ impl Judge {
     }
 
     fn examine_loss(&self, now: Duration) -> Option<Suspicion> {
-        let loss = Some(self.trains.compute_own_loss(now)).filter(|loss| loss.percentage >= LOSS_PERCENTAGE_MIN)?;
+        let loss = Some(self.batches.compute_own_loss(now)).filter(|loss| loss.percentage >= LOSS_PERCENTAGE_MIN)?;
         let peer_losses = self.compare_peers(|peer| peer.loss_percentage);
         let [_, median, upper] = peer_losses.unwrap_or_default();
         // The only queue that overflows in a healthy pool is that of a server with far more traffic.
         let get_capacity = |summary: &Summary| summary.receive.capacity.max(summary.send.capacity);
         let is_busiest = self.summary.receive.current.max(self.summary.send.current) / 2
             > self.compare_peers(|peer| Some(get_capacity(peer)))?[2];
-        if loss.percentage < median.saturating_mul(LOSS_FACTOR) || is_busiest && self.trains.has_queue() {
+        if loss.percentage < median.saturating_mul(LOSS_FACTOR) || is_busiest && self.batches.has_queue() {
             return None;
         }
         let is_conclusive = peer_losses.is_some() && loss.probe_count >= LOSS_PROBE_COUNT_MIN && loss.peer_count > 1;
@@ -319,7 +320,7 @@ impl Judge {
         reverse: &LinkHistory,
         get_rate: fn(&Summary) -> Rate,
     ) -> Option<Suspicion> {
-        if !own.transfers.rate.is_saturated || !self.trains.has_queue() {
+        if !own.transfers.rate.is_saturated || !self.batches.has_queue() {
             return None;
         }
         // Traffic in the reverse direction delays the grants and acknowledgments of this one.

@@ -1,9 +1,10 @@
 //! Runs the monitors of a pool against a model of its links and devices.
 
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::judge::RATE_CAUSES;
+use super::comparator::RATE_CAUSES;
 use super::*;
 
 const SERVER_COUNT: usize = 20;
@@ -61,7 +62,7 @@ fn assert_slow_servers(
 ) {
     for seed in 0..SEED_COUNT {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let mut monitors = Vec::from_iter((0..SERVER_COUNT).map(|_| MonitorState::default()));
+        let mut monitors = Vec::from_iter((0..SERVER_COUNT).map(|_| SpeedState::default()));
         for step in 0..=step_count {
             let now = STEP * step;
             let conditions = Vec::from_iter((0..SERVER_COUNT).map(|server| get_conditions(server, step, rng)));
@@ -74,18 +75,19 @@ fn assert_slow_servers(
                 monitors[server].begin_link_test(now);
                 if now < monitors[server].link_test_time {
                     let byte_count = (own.unused_capacity * RATE * STEP.as_secs_f64()) as u64;
-                    *monitors[server].judge.get_probing_bytes(resource != SlowCause::SendRate) += byte_count;
+                    *monitors[server].comparator.get_probing_bytes(resource != SlowCause::SendRate) += byte_count;
                 }
                 for peer in (0..SERVER_COUNT).filter(|&peer| peer != server).choose_multiple(rng, plan.peer_count) {
-                    let (summary, judge) = (monitors[peer].judge.summary, &mut monitors[server].judge);
-                    let train_id = judge.trains.begin_train(now, ServerId(peer as u32), plan.train_length);
+                    let (summary, comparator) = (monitors[peer].comparator.summary, &mut monitors[server].comparator);
+                    let batch_id = comparator.batches.begin_batch(now, ServerId(peer as u32), plan.batch_length);
                     let has_queue = step > 0 && own.has_queue && own.demand > own.capacity;
                     let answer_time = now + Duration::from_micros(if has_queue { 5000 } else { 50 });
                     let success_probability =
                         ((1.0 - own.loss_probability) * (1.0 - conditions[peer].loss_probability)).powi(2);
-                    for index in (0..plan.train_length).filter(|_| rng.random_bool(success_probability)) {
-                        let peer = judge.trains.record_answer(answer_time, train_id, index, Duration::ZERO).unwrap();
-                        judge.record_summary(answer_time, peer, summary);
+                    for index in (0..plan.batch_length).filter(|_| rng.random_bool(success_probability)) {
+                        let peer =
+                            comparator.batches.record_answer(answer_time, batch_id, index, Duration::ZERO).unwrap();
+                        comparator.record_summary(answer_time, peer, summary);
                     }
                 }
             }
@@ -239,11 +241,11 @@ fn unequal_shares_of_one_device_are_slow_only_if_they_last() {
 }
 
 #[test]
-fn first_test_is_delayed_twice_as_long_after_each_relapse() {
-    let (mut history, mut now) = (RelapseHistory::default(), Duration::ZERO);
+fn first_test_is_delayed_twice_as_long_after_each_recurrence() {
+    let (mut history, mut now) = (FailureHistory::default(), Duration::ZERO);
     for (stable_seconds, expected_seconds) in [(0, 4), (1, 8), (1, 16), (1, 32), (600, 16), (86_400, 4)] {
         now += Duration::from_secs(stable_seconds);
-        assert_eq!(history.record_relapse(now).as_secs(), expected_seconds);
+        assert_eq!(history.record_failure(now).as_secs(), expected_seconds);
         history.record_recovery(now);
     }
 }

@@ -1,0 +1,189 @@
+//! The measured delays from which the detector derives its timeouts. See `journal/overload.md`.
+//!
+//! Overload is not failure. A timeout grows with this thread's scheduling delay, and with the time that live servers
+//! have recently taken to answer anybody's pings. Every datagram carries its sender's highest samples, so the whole
+//! pool learns of a late answer within a few probes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{PoolMap, ServerId};
+
+use crate::FailureUnits;
+
+/// The bounds of the time for which a server must answer nobody before it is reported.
+pub const RESPONSE_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_secs(6);
+/// A longer timeout spreads this count of pings out, so that congestion reduces the detector's traffic.
+const PING_COUNT_PER_TIMEOUT: u32 = 20;
+const ANSWER_DELAY_FACTOR: u32 = 3;
+const SCHEDULING_DELAY_FACTOR: u32 = 4;
+/// A longer scheduling delay means that this process was paused, which says nothing about its peers.
+const SCHEDULING_DELAY_MAX: Duration = Duration::from_secs(1);
+/// Bounds for how long the highest timeout outlasts the congestion.
+pub const ANSWER_DELAY_MAX: Duration = Duration::from_secs(4);
+const HALF_LIFE: Duration = Duration::from_secs(4);
+/// Once this many failure units are late, the timeouts of all servers grow. Fewer raise only their own.
+const SAMPLE_COUNT_MAX: usize = 3;
+const CONGESTED_DELAY_MIN: Duration = Duration::from_millis(800);
+
+/// The latest failure units, each with its answer delay in milliseconds.
+pub type DelaySamples = Vec<(ServerId, u16)>;
+
+#[derive(Clone, Copy)]
+struct DecayingDelay {
+    initial_value: Duration,
+    start_time: Duration,
+}
+
+impl DecayingDelay {
+    fn get_value(self, now: Duration) -> Duration {
+        self.initial_value.mul_f64(0.5_f64.powf(now.saturating_sub(self.start_time).div_duration_f64(HALF_LIFE)))
+    }
+}
+
+/// The delays that one server knows of.
+#[derive(Default)]
+pub struct DelayTable {
+    /// The peak of how late this thread's timers fire.
+    scheduling_delay: Option<DecayingDelay>,
+    /// The highest peaks of distinct failure units, in descending order.
+    answer_delays: Vec<(ServerId, DecayingDelay)>,
+    units: Arc<FailureUnits>,
+}
+
+fn is_significant(answer_delay: Duration) -> bool {
+    answer_delay > RESPONSE_TIMEOUT_MIN / ANSWER_DELAY_FACTOR
+}
+
+impl DelayTable {
+    /// Returns the failure units of `map`, and uses them from now on.
+    pub fn get_units(&mut self, map: &PoolMap) -> Arc<FailureUnits> {
+        if self.units.get_server_count() != map.servers.len() {
+            self.units = Arc::new(FailureUnits::new(map));
+        }
+        self.units.clone()
+    }
+
+    /// Records the time from the first ping to `server` until its first answer, which includes lost pings.
+    pub fn record_answer_delay(&mut self, now: Duration, server: ServerId, delay: Duration) {
+        if !is_significant(delay) {
+            return;
+        }
+        let peaks = &mut self.answer_delays;
+        let server = self.units.get_unit(server);
+        let previous = peaks.extract_if(.., |(id, _)| *id == server).next().map(|(_, peak)| peak.get_value(now));
+        let initial_value = delay.min(ANSWER_DELAY_MAX).max(previous.unwrap_or_default());
+        let index = peaks.partition_point(|(_, peak)| peak.get_value(now) >= initial_value);
+        peaks.insert(index, (server, DecayingDelay { initial_value, start_time: now }));
+        peaks.truncate(SAMPLE_COUNT_MAX);
+    }
+
+    /// Returns the samples that a datagram carries.
+    pub fn list_samples(&mut self, now: Duration) -> DelaySamples {
+        let peaks = &mut self.answer_delays;
+        peaks.retain(|(_, peak)| is_significant(peak.get_value(now)));
+        peaks.iter().map(|&(server, peak)| (server, peak.get_value(now).as_millis() as u16)).collect()
+    }
+
+    /// Samples decay on every server, so passing them around never renews them.
+    pub fn merge_samples(&mut self, now: Duration, samples: DelaySamples) {
+        for (server, milliseconds) in samples {
+            self.record_answer_delay(now, server, Duration::from_millis(milliseconds.into()));
+        }
+    }
+
+    /// Records how late a timer of this thread has fired.
+    pub fn record_scheduling_delay(&mut self, now: Duration, delay: Duration) {
+        let initial_value = self.get_scheduling_delay(now).max(delay.min(SCHEDULING_DELAY_MAX));
+        self.scheduling_delay = Some(DecayingDelay { initial_value, start_time: now });
+    }
+
+    fn get_scheduling_delay(&self, now: Duration) -> Duration {
+        self.scheduling_delay.map_or(Duration::ZERO, |peak| peak.get_value(now))
+    }
+
+    /// Returns for how long `server` may be silent. `None` stands for the server with the longest timeout.
+    pub fn get_response_timeout(&self, now: Duration, server: Option<ServerId>) -> Duration {
+        let peaks = &self.answer_delays;
+        let own_peak = peaks.iter().find(|(id, _)| server.is_none_or(|server| self.units.get_unit(server) == *id));
+        let answer_delay = own_peak.or(peaks.get(SAMPLE_COUNT_MAX - 1)).map(|(_, peak)| peak.get_value(now));
+        let timeout = RESPONSE_TIMEOUT_MIN + self.get_scheduling_delay(now) * SCHEDULING_DELAY_FACTOR;
+        timeout.max(answer_delay.unwrap_or_default() * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)
+    }
+
+    /// Returns whether several failure units answer very late. This server's own scheduling delay says nothing about that.
+    pub fn is_pool_congested(&self, now: Duration) -> bool {
+        let peaks = &self.answer_delays;
+        peaks.get(SAMPLE_COUNT_MAX - 1).is_some_and(|(_, peak)| peak.get_value(now) > CONGESTED_DELAY_MIN)
+    }
+
+    /// Returns the interval between the pings of an investigation of `server`.
+    pub fn get_ping_interval(&self, now: Duration, server: Option<ServerId>) -> Duration {
+        self.get_response_timeout(now, server) / PING_COUNT_PER_TIMEOUT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn timeout_grows_with_the_scheduling_delay_and_decays() {
+        let (mut delays, now) = (DelayTable::default(), Duration::ZERO);
+        delays.record_scheduling_delay(now, SECOND / 2);
+        delays.record_scheduling_delay(now, Duration::ZERO);
+        let increases =
+            [now, now + HALF_LIFE].map(|time| delays.get_response_timeout(time, None) - RESPONSE_TIMEOUT_MIN);
+        assert_eq!(increases, [SECOND * 2, SECOND]);
+    }
+
+    #[test]
+    fn two_late_servers_raise_their_own_timeouts_and_three_raise_all() {
+        let (mut delays, now) = (DelayTable::default(), Duration::ZERO);
+        let get_timeouts =
+            |delays: &DelayTable| [0, 1, 9].map(|server| delays.get_response_timeout(now, Some(ServerId(server))));
+        for (server, delay) in [(0, SECOND), (1, SECOND * 60), (0, SECOND / 2)] {
+            delays.record_answer_delay(now, ServerId(server), delay);
+        }
+        assert_eq!(get_timeouts(&delays), [SECOND * 3, RESPONSE_TIMEOUT_MAX, RESPONSE_TIMEOUT_MIN]);
+        delays.record_answer_delay(now, ServerId(2), SECOND / 2);
+        assert_eq!(get_timeouts(&delays), [SECOND * 3, RESPONSE_TIMEOUT_MAX, SECOND * 3 / 2]);
+    }
+
+    #[test]
+    fn three_late_servers_make_the_pool_congested_for_a_while_and_an_overloaded_observer_does_not() {
+        let (mut delays, now) = (DelayTable::default(), Duration::ZERO);
+        delays.record_scheduling_delay(now, SECOND);
+        for (server, expected) in [(0, false), (1, false), (2, true)] {
+            delays.record_answer_delay(now, ServerId(server), SECOND);
+            assert_eq!(delays.is_pool_congested(now), expected, "server={server}");
+        }
+        assert!(!delays.is_pool_congested(now + HALF_LIFE));
+    }
+
+    #[test]
+    fn samples_spread_between_servers_and_still_expire() {
+        let ([mut first, mut second], start_time) = (<[DelayTable; 2]>::default(), Duration::ZERO);
+        first.record_answer_delay(start_time, ServerId(7), SECOND);
+        second.merge_samples(start_time, first.list_samples(start_time));
+        assert_eq!(second.get_response_timeout(start_time, Some(ServerId(7))), SECOND * 3);
+        for now in (0..12).map(|seconds| start_time + SECOND * seconds) {
+            first.merge_samples(now, second.list_samples(now));
+            second.merge_samples(now, first.list_samples(now));
+        }
+        assert_eq!(second.list_samples(start_time + SECOND * 12), []);
+    }
+
+    #[test]
+    fn late_servers_of_one_fault_domain_raise_only_its_timeouts() {
+        let (mut delays, now) = (DelayTable::default(), Duration::ZERO);
+        delays.get_units(&crate::failure_units::tests::build_map(40, 10));
+        [0, 10, 20].into_iter().for_each(|server| delays.record_answer_delay(now, ServerId(server), SECOND));
+        let timeouts = [30, 1].map(|server| delays.get_response_timeout(now, Some(ServerId(server))));
+        assert_eq!(timeouts, [SECOND * 3, RESPONSE_TIMEOUT_MIN]);
+        assert!(!delays.is_pool_congested(now));
+    }
+}
