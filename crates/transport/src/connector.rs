@@ -205,9 +205,7 @@ impl Connector {
 
     /// Returns how long no byte has arrived from `address`, or `None` if no request to it is outstanding.
     pub fn get_unresponsive_time(&self, address: &str) -> Option<Duration> {
-        let connections = self.0.connections.read();
-        let requests = connections.get(address)?.requests.lock();
-        (requests.outstanding.count_requests() > 0).then(|| requests.wait_start_time.elapsed())
+        self.0.connections.read().get(address)?.get_unresponsive_time()
     }
 
     /// Returns whether the start of a frame has arrived from `address`, but not its end.
@@ -278,6 +276,11 @@ impl Drop for ConnectionTable {
 }
 
 impl Connection {
+    fn get_unresponsive_time(&self) -> Option<Duration> {
+        let requests = self.requests.lock();
+        (requests.outstanding.count_requests() > 0).then(|| requests.wait_start_time.elapsed())
+    }
+
     fn new(address: &str) -> Self {
         let requests = RequestTable {
             outstanding: OutstandingRequests::default(),
@@ -386,7 +389,13 @@ impl ConnectionTask {
     async fn run(self) {
         tokio::select! {
             biased;
-            Err(error) = self.exchange_frames() => self.connection.fail_requests(self.classify_error(error)),
+            Err(error) = self.exchange_frames() => {
+                // The kernel can end a silent connection before its owner does.
+                if let Some(unresponsive_time) = self.connection.get_unresponsive_time() {
+                    self.dialer.siblings.tunnel_routes.record_close(&self.connection.address, unresponsive_time);
+                }
+                self.connection.fail_requests(self.classify_error(error));
+            }
             () = self.connection.closed.notified() => {}
         }
     }
