@@ -16,6 +16,7 @@ mod home;
 mod initial;
 mod layout;
 mod slow_servers;
+mod spares;
 mod table;
 
 use std::sync::{Arc, OnceLock};

@@ -1,7 +1,7 @@
 //! The preference lists of all groups, and the layouts that follow from them and the servers' states.
 
 use std::cmp::Reverse;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use epochstore_protocol::{GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PoolMap, ServerEntry, ServerId};
 
@@ -10,6 +10,7 @@ use crate::extension::ExtensionState;
 use crate::initial::Ring;
 use crate::layout::GroupLayout;
 use crate::slow_servers::{add_substitutes, choose_replicas};
+use crate::spares::{SpareList, choose_first_spares};
 
 /// The last table of an extended pool in this process. The replay of a large extension takes tens of milliseconds, and
 /// most new maps have the same table or one with a few more servers. The cache changes no result.
@@ -24,6 +25,8 @@ pub(crate) struct PreferenceTable {
     /// Per group, the members when all servers are up, then the servers that extensions displaced, latest first.
     rows: Vec<Vec<ServerId>>,
     extension: Option<ExtensionState>,
+    /// Per group. A pool whose servers are all up never computes them.
+    first_spares: OnceLock<Vec<SpareList>>,
 }
 
 impl PreferenceTable {
@@ -35,7 +38,14 @@ impl PreferenceTable {
         let server_count = map.servers.iter().rposition(ServerEntry::has_started).map_or(0, |index| index + 1);
         if server_count <= initial_server_count {
             let rows = ring.compute_members(group_count);
-            return Arc::new(Self { domains, ring, initial_server_count, rows, extension: None });
+            return Arc::new(Self {
+                domains,
+                ring,
+                initial_server_count,
+                rows,
+                extension: None,
+                first_spares: OnceLock::new(),
+            });
         }
         // The lock is never waited for, because a forked process can inherit it in the locked state.
         let cached_table = LAST_EXTENDED_TABLE.try_lock().ok().and_then(|table| table.clone());
@@ -56,7 +66,14 @@ impl PreferenceTable {
         if state.get_domain_member_count_max() > 1 {
             rows.iter_mut().for_each(|row| interleave_domains(row, &domains));
         }
-        let table = Arc::new(Self { domains, ring, initial_server_count, rows, extension: Some(state) });
+        let table = Arc::new(Self {
+            domains,
+            ring,
+            initial_server_count,
+            rows,
+            extension: Some(state),
+            first_spares: OnceLock::new(),
+        });
         if let Ok(mut cached_table) = LAST_EXTENDED_TABLE.try_lock() {
             *cached_table = Some(table.clone());
         }
@@ -79,21 +96,26 @@ impl PreferenceTable {
         let preferred = self.split_row(group).0;
         let mut ranked: Vec<_> = preferred.iter().copied().filter(|&server| is_up(server)).collect();
         let survivor_count = ranked.len();
-        self.add_spares(group, &mut ranked, is_up);
+        if survivor_count < preferred.len() {
+            self.add_spares(group, &mut ranked, is_up);
+        }
         let mut spares = ranked[survivor_count..].iter().copied();
         let members = preferred.iter().filter_map(|&server| if is_up(server) { Some(server) } else { spares.next() });
         let mut layout = GroupLayout::new(members.collect(), choose_replicas(map, ranked));
-        add_substitutes(&mut layout, map, &self.domains, self.iter_spares(group));
+        add_substitutes(&mut layout, map, &self.domains, self.iter_spares(group, &[]));
         layout
     }
 
     /// Fills `members` up to the group's width. The limit per fault domain rises only when no spare satisfies it.
     fn add_spares(&self, group: GroupId, members: &mut Vec<ServerId>, is_up: impl Fn(ServerId) -> bool) {
         let width = self.split_row(group).0.len();
+        let choose_spares =
+            || choose_first_spares(&self.ring, &self.domains, self.rows.len(), self.initial_server_count);
+        let first_spares = &self.first_spares.get_or_init(choose_spares)[usize::from(group.0)];
         let extended_limit = self.extension.as_ref().map(ExtensionState::get_domain_member_count_max);
         for domain_member_count_max in extended_limit.unwrap_or(self.ring.get_domain_member_count_max()).. {
             let mut has_rejected_spare = false;
-            for spare in self.iter_spares(group) {
+            for spare in self.iter_spares(group, first_spares) {
                 if members.len() == width {
                     return;
                 }
@@ -111,13 +133,14 @@ impl PreferenceTable {
         }
     }
 
-    /// Iterates over the rest of the preference list. It contains every server, some of them twice.
-    fn iter_spares(&self, group: GroupId) -> impl Iterator<Item = ServerId> {
+    /// Iterates over the rest of the preference list. It contains every server, some of them twice. Substitutes
+    /// need no `first_spares`, because a stripe rotates among many of them.
+    fn iter_spares<'a>(&'a self, group: GroupId, first_spares: &'a [ServerId]) -> impl Iterator<Item = ServerId> + 'a {
         let first_added = self.initial_server_count;
         let added_count = self.domains.get_server_count() - first_added;
         let start = usize::from(group.0);
         let added = (0..added_count).map(move |index| ServerId((first_added + (start + index) % added_count) as u32));
-        self.split_row(group).1.iter().copied().chain(self.ring.iter_spares(start)).chain(added)
+        self.split_row(group).1.iter().chain(first_spares).copied().chain(self.ring.iter_spares(start)).chain(added)
     }
 
     /// Returns a group's preferred members and its displaced servers.

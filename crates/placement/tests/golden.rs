@@ -31,8 +31,8 @@ fn groups_map_to_the_released_servers() {
             layouts.iter().map(|layout| (layout.choose_holders(stripe, 18).collect(), &layout.replicas)).collect();
         compute_crc32c(&encode(&servers))
     });
-    // The extended pools have their values since format 4, and the others since format 1.
-    assert_eq!(checksums, [2111154032, 2916302633, 3878765099, 2751072294, 3421219918]);
+    // The first pool has its value since format 1, the extended ones since format 4, and the others since format 6.
+    assert_eq!(checksums, [2111154032, 2916302633, 3038093728, 2751072294, 4127806238]);
 }
 
 #[test]
@@ -41,14 +41,11 @@ fn stripes_map_to_the_released_targets() {
     assert_eq!([1, 2, 3].map(locate), [12, 9, 12]);
 }
 
-/// The code of 0.4.0 computed the expected checksums.
-#[test]
-fn layouts_in_every_server_state_are_those_of_format_4() {
-    use ServerState::{Down, Draining, Excluded, Recovered, Returning, Slow, SlowBackup, Up};
+fn compute_layout_checksums(states: &[ServerState]) -> [u32; 8] {
     let pools = [(5, 5, 0), (20, 20, 0), (36, 36, 9), (5, 6, 0), (6, 10, 0), (5, 24, 0), (6, 27, 9), (480, 512, 16)];
-    let checksums = pools.map(|(initial_count, server_count, domain_count)| {
+    pools.map(|(initial_count, server_count, domain_count)| {
         let mut servers = Vec::new();
-        for state in [Up, Down, Draining, Excluded, Slow, SlowBackup, Recovered, Returning] {
+        for &state in states {
             let mut map = create_map(initial_count, server_count, domain_count);
             for index in [2, server_count - 1] {
                 map.servers[index].state = state;
@@ -56,9 +53,23 @@ fn layouts_in_every_server_state_are_those_of_format_4() {
             }
         }
         compute_crc32c(&encode(&servers))
-    });
+    })
+}
+
+#[test]
+fn layouts_without_spares_are_those_of_format_4() {
+    use ServerState::{Recovered, Returning, Slow, SlowBackup, Up};
     assert_eq!(
-        checksums,
-        [352782600, 1202264585, 1102301714, 2251296099, 1634677044, 2549236650, 1059278395, 380881248]
+        compute_layout_checksums(&[Up, Slow, SlowBackup, Recovered, Returning]),
+        [907698359, 4277960339, 3277825741, 1146087119, 1187254912, 2650398579, 1221735994, 350929727]
+    );
+}
+
+#[test]
+fn layouts_with_spares_are_those_of_format_6() {
+    use ServerState::{Down, Draining, Excluded};
+    assert_eq!(
+        compute_layout_checksums(&[Down, Draining, Excluded]),
+        [2139924669, 1719553028, 2031779883, 2801324489, 2151227420, 1132997529, 3264570367, 1211990767]
     );
 }
