@@ -40,6 +40,7 @@ mod plan;
 mod pressure;
 mod quota_refusals;
 mod rebuild;
+mod rebuild_share;
 mod repair;
 mod replacements;
 mod request_window;
@@ -71,6 +72,7 @@ use crate::context::Context;
 pub use crate::fragment_store::FragmentStore;
 pub use crate::inventory_change::LostCopies;
 pub use crate::plan::{RepairPlan, count_unreadable_fragments, plan_repair};
+pub use crate::throttle::ResourceLister;
 
 /// The default time between the starts of two background scrubs.
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
@@ -268,6 +270,11 @@ impl Maintenance {
     /// Notes a client's store or read of `byte_count` bytes, so that background work yields.
     pub fn handle_client_io(&self, byte_count: usize) {
         self.context.throttle.record_client_request(byte_count);
+    }
+
+    /// Lets rebuild see whether clients wait for the link or a device. Only the first call has an effect.
+    pub fn watch_resources(&self, list_resources: ResourceLister) {
+        self.context.throttle.list_resources.get_or_init(|| list_resources);
     }
 
     /// Returns the counters since the process started.

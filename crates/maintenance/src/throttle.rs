@@ -6,18 +6,27 @@
 //! a smaller budget of bytes in flight per target. Devices and links serve their users in proportion to the bytes that
 //! each has queued, so the budget is a share of any hardware's rate. `journal/rebuild.md` has the measurements.
 //!
+//! While clients wait for the link or a device, at any rate, rebuild also needs credit from its [`RebuildShare`].
+//!
 //! Scrub has a smaller budget of the same kind, and limits its own rate.
 //!
 //! Aggregation yields to any client request: it runs one operation at a time, each followed by a pause of its duration.
 //!
 //! The head of a queue waits at most [`ADMISSION_DELAY_MAX`] for other work, so no class starves.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use epochstore_protocol::TransferCounters;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::rebuild_share::RebuildShare;
+
+/// Returns the totals of each direction of a server's link and devices. It must not block.
+pub type ResourceLister = Box<dyn Fn() -> Vec<TransferCounters> + Send + Sync>;
 
 /// Upper bound of the bytes in flight, per target. Holders merge more of the reads if more are queued.
 const TARGET_BYTES_MAX: usize = 128 << 20;
@@ -76,6 +85,9 @@ pub(crate) struct Throttle {
     client_activity_end: AtomicU64,
     /// A leaky bucket: when the clients' bytes would be transferred at the light rate, in nanoseconds since `origin`.
     client_backlog_end: AtomicU64,
+    client_bytes: AtomicU64,
+    pub list_resources: OnceLock<ResourceLister>,
+    rebuild_share: Mutex<RebuildShare>,
     target_count: usize,
     state: Mutex<State>,
     /// First-in, first-out queues, so that only one operation of each polls.
@@ -103,6 +115,9 @@ impl Throttle {
             origin: Instant::now(),
             client_activity_end: AtomicU64::new(0),
             client_backlog_end: AtomicU64::new(0),
+            client_bytes: AtomicU64::new(0),
+            list_resources: OnceLock::new(),
+            rebuild_share: Mutex::default(),
             target_count,
             state: Mutex::default(),
             critical_queue: tokio::sync::Mutex::new(()),
@@ -114,9 +129,9 @@ impl Throttle {
         }
     }
 
-    /// Records a client request that transfers `byte_count` bytes. Under heavy load it writes to a shared cache line
-    /// only a few times per millisecond.
+    /// Records a client request that transfers `byte_count` bytes.
     pub fn record_client_request(&self, byte_count: usize) {
+        self.client_bytes.fetch_add(byte_count.min(TARGET_BYTES_MAX) as u64, Ordering::Relaxed);
         let now = self.origin.elapsed();
         let end = (now + CLIENT_ACTIVITY_WINDOW).as_millis() as u64;
         if self.client_activity_end.load(Ordering::Relaxed) < end {
@@ -148,6 +163,9 @@ impl Throttle {
         while !self.may_start(class) && Instant::now() < deadline {
             _ = timeout(POLL_INTERVAL, self.operation_ended.notified()).await;
         }
+        while matches!(class, WorkClass::Critical | WorkClass::Rebuild) && !self.try_charge_rebuild(class, byte_count) {
+            sleep(POLL_INTERVAL).await;
+        }
         let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         permit.memory = self.memory.acquire_many(permit_count).await.ok();
         permit.start = Some(Instant::now());
@@ -167,6 +185,16 @@ impl Throttle {
     pub fn is_client_load_heavy(&self) -> bool {
         let backlog_end = Duration::from_nanos(self.client_backlog_end.load(Ordering::Relaxed));
         backlog_end > self.origin.elapsed() + CLIENT_ACTIVITY_WINDOW
+    }
+
+    /// Under contention, stripes without redundancy get the whole share.
+    fn try_charge_rebuild(&self, class: WorkClass, byte_count: usize) -> bool {
+        let is_preempted = class != WorkClass::Critical && self.state.lock().critical_count > 0;
+        let list_resources = || self.list_resources.get().map(|list_resources| list_resources()).unwrap_or_default();
+        let mut share = self.rebuild_share.lock();
+        let (now, client_bytes) = (self.origin.elapsed(), self.client_bytes.load(Ordering::Relaxed));
+        !(is_preempted && share.has_contention(now))
+            && share.try_admit(now, client_bytes, byte_count as u64, list_resources)
     }
 
     fn may_start(&self, class: WorkClass) -> bool {
@@ -206,7 +234,6 @@ impl Drop for WorkPermit<'_> {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use tokio::time::sleep;
 
     use super::*;
 
@@ -294,5 +321,29 @@ mod tests {
         assert_eq!(run_operation(&throttle, WorkClass::Scrub, 1, origin).await, ADMISSION_DELAY_MAX);
         drop(critical);
         assert_eq!(run_operation(&throttle, WorkClass::Scrub, usize::MAX, Instant::now()).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn critical_work_gets_the_share_of_a_slow_saturated_link_first() {
+        const MIB_PER_SECOND: u64 = 1;
+        let (throttle, origin) = (Throttle::new(1), Instant::now());
+        let list_resources = move || {
+            let byte_count = origin.elapsed().as_millis() as u64 * (MIB_PER_SECOND << 20) / 1000;
+            vec![TransferCounters { byte_count, backlog_duration: origin.elapsed(), ..Default::default() }]
+        };
+        assert!(throttle.list_resources.set(Box::new(list_resources)).is_ok());
+        let load = async {
+            loop {
+                sleep(Duration::from_millis(125)).await;
+                throttle.record_client_request((MIB_PER_SECOND << 20) as usize / 8);
+            }
+        };
+        let classes = [WorkClass::Rebuild, WorkClass::Critical, WorkClass::Critical];
+        tokio::select! {
+            admitted = join_all(classes.map(|class| run_operation(&throttle, class, 1 << 19, origin))) => {
+                assert_eq!(Vec::from_iter(admitted.iter().map(Duration::as_secs)), [13, 4, 9]);
+            }
+            _ = load => {}
+        }
     }
 }

@@ -150,7 +150,9 @@ impl DataPlane {
         let file_system =
             if targets[0].is_device_modelled() { self.instance.server.0.into() } else { self.file_systems[0].id };
         let space_shortage = self.devices.space_shortage.clone();
-        self.view.node.monitor_speed(Arc::new(DataPlaneSpeed { link, targets, selector, space_shortage, file_system }));
+        let source = Arc::new(DataPlaneSpeed { link, targets, selector, space_shortage, file_system });
+        self.view.node.monitor_speed(source.clone());
+        self.maintenance.watch_resources(Box::new(move || source.list_resources()));
     }
 
     pub(crate) fn get_status(&self) -> ServerStatus {

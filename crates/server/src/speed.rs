@@ -19,6 +19,14 @@ pub(crate) struct DataPlaneSpeed {
     pub(crate) file_system: u64,
 }
 
+impl DataPlaneSpeed {
+    /// Returns the totals of each direction of the link and of each device.
+    pub(crate) fn list_resources(&self) -> Vec<TransferCounters> {
+        let ServerCounters { received, sent, devices, .. } = self.get_counters();
+        devices.iter().flat_map(|device| [device.writes, device.reads]).chain([received, sent]).collect()
+    }
+}
+
 impl SpeedSource for DataPlaneSpeed {
     fn get_counters(&self) -> ServerCounters {
         let convert_counters = |link: LinkCounters| TransferCounters {
