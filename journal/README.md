@@ -75,6 +75,7 @@ current ones.
 - [pool-service](pool-service.md): Raft, voter replacement, and voters with old disks.
 - [pool-leader-load](pool-leader-load.md): merging lookups along a tree, so that the leader does not hear from every server.
 - [partition-resumption](partition-resumption.md): where the time went after a partition, and a client that kept an old map.
+- [flapping-links](flapping-links.md): a server measures its own outages; a fault domain counts as one; substitution by writers.
 - [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.
 - [pool-time](pool-time.md): one time for epochs and lifetimes that no single clock or client can move.
 - [pool-service-recovery](pool-service-recovery.md): recovering the pool service without a quorum.
@@ -104,6 +105,8 @@ current ones.
 ## Background work
 
 - [rebuild](rebuild.md): finding and repairing missing fragments while clients write.
+- [rebuild-share](rebuild-share.md): a tenth of a saturated link or device, on any hardware.
+- [balanced-spares](balanced-spares.md): replacements for failed members, chosen by load.
 - [distributed-rebuild](distributed-rebuild.md): orders to all members, the executor's window, and the risk of waiting for a reboot.
 - [scrub](scrub.md): a byte budget per device that avoids checkpoints.
 - [aggregation-policy](aggregation-policy.md): what aggregation drops, copies and merges.

@@ -4,10 +4,14 @@
 
 **Symptom.** With packets above 1,500 bytes dropped on the links to two of eight servers, five of six clients got `Unavailable`.
 
-**Probable cause.** The [tunnel for such a link](client-mtu-fault.md) opens after about 16 s. A call encounters the links in sequence, and an
-opened tunnel does not restart its timeout.
+**Wrong guess.** That the [tunnels](client-mtu-fault.md) open in sequence, and need to restart the call's timeout.
 
-**Open.** No fix was tried. Counting a tunnel as progress changes the timeout of every call, and needs a bound for tunnels that open
-repeatedly. If the fault affects the links to all servers, no tunnel can help.
+**Cause.** A trace of the connects showed otherwise. The wait for the first tunnel counts as queue time, which postponed the replacement of the second silent connection
+from 12 s to over 15 s. By then the connection had ended by itself, presumably at TCP's limit of retransmissions. Only a local close made the next connection send an echo,
+so that one was silent for another 12 s.
 
-**Test.** The case `client_mtu_fault_to_two_servers` is expected to fail.
+**Fix.** Any end of a connection that has been silent for 3 s leads to the echo.
+
+**Limit.** If the fault affects the links to all servers, no tunnel can help.
+
+**Test.** The case `client_mtu_fault_to_two_servers`.

@@ -13,7 +13,7 @@ A stripe avoids slow members as long as three others remain.
 
 **Cost.** With four servers up and one of them slow, new stripes are three copies.
 
-**Open.** There the lossy server is still one of the four index replicas that every commit needs. `lossy_server_with_two_down_stalls` passed
-four of four runs, but its checkpoints took 23 to 71 s of the allowed 80 s, so it remains an expected failure.
+**Index replicas.** There the lossy server was still one of the four index replicas that every commit needs, and checkpoints took 23 to 71 s. A group of
+exactly four members now leaves its one slow member out of them, and they take 2 to 7 s. Three replicas still survive two failures.
 
-**Tests.** The case `two_lossy_servers_fail_checkpoint`, and `slow_server_keeps_its_roles_if_too_few_others_are_up`.
+**Tests.** The cases `two_lossy_servers_fail_checkpoint` and `lossy_server_with_two_down_stalls`, and `slow_server_keeps_its_roles_if_too_few_others_are_up`.

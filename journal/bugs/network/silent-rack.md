@@ -11,6 +11,11 @@ Confirmations of silent servers now have no bound but one per server. Beyond 16 
 which still gives each suspect 20 direct and 20 indirect pings. The cost: congestion that silences many servers for the whole
 extended timeout marks them all down together, up to the quarter of the pool at which exclusion pauses.
 
+That still failed on a loaded host, with 67 to 84 of the 111 marked down after 24 to 30 s. Each confirmation pinged its witnesses at the
+full rate until they answered, and six of them were neighbours in the same rack: by arithmetic, 26,000 pings per second on the leader's control thread,
+whose delay then stretched every timeout. Servers were also found one by one, and each map version cost all others work. The leader now
+[confirms a fault domain once](../../flapping-links.md#a-fault-domain-counts-as-one), without witnesses from it, and marks it down in one version.
+
 Tests: `silent_rack_fails_checkpoint`, and `all_servers_of_a_silent_rack_are_confirmed_at_once`.
 
 ## Finding the pool
