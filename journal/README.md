@@ -29,6 +29,7 @@ current ones.
 - [receiver-grants](receiver-grants.md): scheduling the payloads on a server's link, and what that costs where the processor is the limit.
 - [congestion-budgets](congestion-budgets.md): 40,000 ranks with 8 MiB each, and the reactions to delay that collapsed the slowest machines.
 - [link-stalls](link-stalls.md): why grants overflowed queues on a stalling network; fewer packets; a window per client host.
+- [link-hierarchy](link-hierarchy.md): shares by class, container and host; overlapping slow senders; a schedule that no thread waits for.
 - [slow-disks](slow-disks.md): the cache's growth for late readers, and short batches beside reads.
 - [first-groups](first-groups.md): dealing the groups of streams in turn.
 - [bounded-commit](bounded-commit.md): bounded flush records, deferred directories, and the commit of 40,000 ranks.

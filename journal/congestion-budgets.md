@@ -97,6 +97,6 @@ The manual's rows for capped disks precede the stricter verdicts and the renewal
 
 ## Not built
 
-- **A window per client host for writes.** A server cannot tell a paused sender from a congested one. In a checkpoint the capped machine
+- **A window per client host for writes**, [built later](bugs/network/congested-host.md). A server cannot tell a paused sender from a congested one. In a checkpoint the capped machine
   briefly offered six times its link's rate; the checkpoint still took 30 s, with the link full.
 - **Shared connections for the ranks of a host**, which would divide the sockets and handshakes by the ranks per host.

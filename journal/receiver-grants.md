@@ -56,4 +56,4 @@ still lost. One rank did not lose (0.83 to 0.89 against 0.71 to 0.74). Paced rep
 - Only the server's link is scheduled. A client host whose link is the bottleneck relies on TCP ([congestion-budgets](congestion-budgets.md)).
 - In the model of `link/simulation.rs`, senders that are all up to 30 ms late reached 81% of the link, and a round trip of 80 ms 59%.
 
-[link-stalls](link-stalls.md) has the later changes, among them a window per client host.
+[link-stalls](link-stalls.md) has the later changes, among them a window per client host, and [link-hierarchy](link-hierarchy.md) the present order of grants.

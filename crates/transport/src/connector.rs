@@ -35,7 +35,7 @@ use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
 use crate::dial::connect_address;
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{Destination, HANDSHAKE_TIMEOUT, authenticate_server, exchange_echo};
-use crate::link::{GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
+use crate::link::{CONGESTION_REPORT_LIFETIME, GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
 use crate::resolver::refresh_address;
@@ -87,6 +87,7 @@ struct SiblingState {
     /// The highest stamp in any handshake.
     history: Mutex<Option<HistoryStamp>>,
     tunnel_routes: TunnelRoutes,
+    congestion_time: Mutex<Option<Instant>>,
 }
 
 struct Connection {
@@ -232,6 +233,11 @@ impl Connector {
     /// or further bytes of a reply.
     pub fn take_longest_answer_delay(&self) -> Duration {
         Duration::from_millis(self.0.dialer.longest_answer_delay_milliseconds.swap(0, Ordering::Relaxed))
+    }
+
+    /// Returns whether a server has recently told this connector or a sibling that the link of this host is congested.
+    pub fn is_host_congested(&self) -> bool {
+        self.0.dialer.siblings.congestion_time.lock().is_some_and(|time| time.elapsed() < CONGESTION_REPORT_LIFETIME)
     }
 
     /// Returns whether a server that answered a recent read has many writers waiting.
@@ -507,7 +513,10 @@ impl ConnectionTask {
     fn complete_request(&self, frame: Frame<'_>, stream: &TcpStream) -> Result<()> {
         let result: Result<Response> = match frame.kind {
             FrameKind::Reply => decode(frame.message)?,
-            FrameKind::Progress => {
+            FrameKind::Progress | FrameKind::Congestion => {
+                if frame.kind == FrameKind::Congestion {
+                    *self.dialer.siblings.congestion_time.lock() = Some(Instant::now());
+                }
                 self.dialer.is_progress_reported.store(true, Ordering::Relaxed);
                 return Ok(());
             }

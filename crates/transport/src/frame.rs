@@ -73,6 +73,8 @@ pub(crate) enum FrameKind {
     Renewal = 12,
     /// No message. The server asks whether the client's process runs, and the client answers with the same frame.
     Probe = 13,
+    /// No message. Like `Progress`, but the queue is that of the link of the client's host, which loses packets.
+    Congestion = 14,
 }
 
 /// A verified header.
@@ -114,6 +116,7 @@ impl Header {
             FrameKind::WriteBacklog,
             FrameKind::Renewal,
             FrameKind::Probe,
+            FrameKind::Congestion,
         ];
         let kind = kinds.into_iter().find(|&kind| wire.kind == kind as u16);
         let kind = kind.ok_or_else(|| Error::Malformed(format!("unknown frame kind {}", wire.kind)))?;

@@ -35,7 +35,7 @@ pub use connector::{Connector, Reply, ReplyFuture, SimulatedConnection, Simulate
 pub use credential::Credential;
 pub use descriptors::raise_open_file_limit;
 pub use frame::Payload;
-pub use link::{Link, LinkCounters, LinkSchedule, TransferId};
+pub use link::{Link, LinkCounters, LinkSchedule, TrafficClass, TransferAttributes, TransferId};
 pub use payload_queue::PayloadQueue;
 pub use pool_file::{PoolFile, write_private_file};
 pub use resolver::{refresh_address, resolve_address};

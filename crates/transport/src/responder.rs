@@ -11,14 +11,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
-use epochstore_protocol::{Backoff, Claims, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
+use epochstore_protocol::{Backoff, Claims, ContainerId, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
 use serde::Serialize;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 
 use crate::authorization::authorize_response;
 use crate::budget::Budget;
 use crate::frame::{EncodedFrame, FrameKind, Payload};
-use crate::link::{Link, LinkWeights, TransferId, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME, Waiter};
+use crate::link::{
+    Link, TrafficClass, TransferAttributes, TransferId, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME, Waiter,
+};
 use crate::outbox::Outbox;
 
 /// A connection reads no further request while its unanswered requests and unsent replies are charged this much.
@@ -38,8 +40,6 @@ pub(crate) struct ReplyChannel {
     pub(crate) outbox: Outbox<Option<Charge>>,
     pub(crate) link: Arc<Link>,
     pub(crate) flow_id: u64,
-    /// Equal for the connections of one peer host.
-    host_id: usize,
     /// The latest cancelled requests whose reply was not waiting for the link. It may have been sent, or be unfinished.
     cancelled_ids: parking_lot::Mutex<BTreeSet<u64>>,
     backlog_report_time: parking_lot::Mutex<Option<Instant>>,
@@ -73,12 +73,11 @@ impl ReplyChannel {
         claims: Claims,
         reply_budget: Arc<Budget>,
         link: Arc<Link>,
-        link_weights: LinkWeights,
-        host_id: usize,
+        class: TrafficClass,
+        host_id: u64,
     ) -> Arc<Self> {
         Arc::new(Self {
-            flow_id: link.add_flow(link_weights),
-            host_id,
+            flow_id: link.add_flow(class, host_id),
             link,
             claims,
             cancelled_ids: <_>::default(),
@@ -127,23 +126,29 @@ impl ReplyChannel {
     async fn report_deliveries(self: &Arc<Self>) -> Infallible {
         let mut backoff = Backoff::new(PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX);
         loop {
-            let old_count = self.link.get_egress_counters().delivered_count;
+            let old_count = self.link.egress.get_delivered_count();
             tokio::time::sleep(backoff.take_mean_delay()).await;
-            if self.link.get_egress_counters().delivered_count != old_count {
+            if self.link.egress.get_delivered_count() != old_count {
                 self.report_progress();
             }
         }
     }
 
     pub(crate) fn report_progress(self: &Arc<Self>) {
+        self.send_report(FrameKind::Progress);
+    }
+
+    /// Queues a frame without a message, unless another frame is about to leave.
+    pub(crate) fn send_report(self: &Arc<Self>, kind: FrameKind) {
         if self.outbox.get_control_bytes() == 0 {
-            self.send_control_frame(FrameKind::Progress, 0, &());
+            self.send_control_frame(kind, 0, &());
         }
     }
 
     fn report_write_backlog(self: &Arc<Self>) {
         let mut report_time = self.backlog_report_time.lock();
-        if report_time.is_none_or(|time| time.elapsed() >= WRITE_BACKLOG_LIFETIME / 2) && self.link.has_write_backlog()
+        if report_time.is_none_or(|time| time.elapsed() >= WRITE_BACKLOG_LIFETIME / 2)
+            && self.link.ingress.has_shared_backlog()
         {
             *report_time = Some(Instant::now());
             self.send_control_frame(FrameKind::WriteBacklog, 0, &());
@@ -152,6 +157,10 @@ impl ReplyChannel {
 
     pub(crate) fn get_charged_bytes(&self) -> usize {
         self.charged_bytes.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn has_reserved_replies(&self) -> bool {
+        self.reserved_bytes.load(Ordering::Acquire) > 0
     }
 
     pub(crate) fn has_outstanding_requests(&self) -> bool {
@@ -263,18 +272,24 @@ pub struct Responder {
     /// The administrator credential that derived the sender's, and whose revocation also ends that.
     pub issuer: Option<CredentialId>,
     pub(crate) arrival_time: Instant,
+    /// Whose share of the link the reply uses.
+    pub(crate) container: Option<ContainerId>,
     /// Learns of the reply.
     pub observer: Option<Arc<dyn ReplyObserver>>,
 }
 
 impl Responder {
     pub(crate) fn new(channel: &Arc<ReplyChannel>, request_id: u64, deferral: Option<OwnedSemaphorePermit>) -> Self {
-        let charge = Charge::new(channel);
-        Self { request_id, charge: Some(charge), deferral, issuer: None, arrival_time: Instant::now(), observer: None }
+        Self::with_charge(request_id, Some(Charge::new(channel)), deferral)
     }
 
     pub(crate) fn for_notification() -> Self {
-        Self { request_id: 0, charge: None, deferral: None, issuer: None, arrival_time: Instant::now(), observer: None }
+        Self::with_charge(0, None, None)
+    }
+
+    fn with_charge(request_id: u64, charge: Option<Charge>, deferral: Option<OwnedSemaphorePermit>) -> Self {
+        let arrival_time = Instant::now();
+        Self { request_id, charge, deferral, issuer: None, arrival_time, container: None, observer: None }
     }
 
     /// Returns a number that no other open connection has, or zero for a notification.
@@ -360,18 +375,17 @@ impl Responder {
             return channel.outbox.push_frame(frame, Some(charge));
         }
         charge.is_paced = true;
-        let (id, byte_count) = (channel.get_transfer_id(self.request_id), frame.frame_bytes);
+        let id = channel.get_transfer_id(self.request_id);
+        let attributes = TransferAttributes { byte_count: frame.frame_bytes, container: self.container, disk_id: None };
         let waiter = Waiter { channel: channel.clone(), reply: Some(Box::new((frame, charge))) };
-        let result = channel
-            .link
-            .egress
-            .update_schedule(|schedule, now| schedule.add_transfer(now, id, byte_count, channel.host_id, waiter));
-        if let Err(Waiter { reply: Some(reply), .. }) = result {
-            // The connection has ended, or the peer has used the request id twice.
-            let (frame, mut charge) = *reply;
-            charge.is_paced = false;
-            channel.outbox.push_frame(frame, Some(charge));
-        }
+        channel.link.egress.post_update(move |schedule, now| {
+            if let Err(Waiter { channel, reply: Some(reply) }) = schedule.add_transfer(now, id, attributes, waiter) {
+                // The connection has ended, or the peer has used the request id twice.
+                let (frame, mut charge) = *reply;
+                charge.is_paced = false;
+                channel.outbox.push_frame(frame, Some(charge));
+            }
+        });
     }
 }
 

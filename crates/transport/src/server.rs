@@ -38,7 +38,7 @@ use crate::credential::{Credential, Identity};
 use crate::descriptors::{OPEN_SOCKETS, SocketPermit, get_open_file_limit};
 use crate::frame::FrameKind;
 use crate::handshake::{Endpoint, HANDSHAKE_TIMEOUT, authenticate_client};
-use crate::link::{Link, LinkWeights};
+use crate::link::{Link, TrafficClass};
 use crate::reader::FrameReader;
 use crate::responder::ReplyChannel;
 use crate::socket::bound_retransmission_timeout;
@@ -46,10 +46,6 @@ use crate::socket::bound_retransmission_timeout;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
 const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
-/// A peer server gets this many times a client's share of the incoming link. Rebuild bounds its own bytes in flight.
-/// But rebuild reads 16 bytes for each that it stores, so its replies yield to those of a restart.
-const SERVER_LINK_WEIGHTS: LinkWeights = LinkWeights { ingress: 16, egress: 1 };
-const CLIENT_LINK_WEIGHTS: LinkWeights = LinkWeights { ingress: 1, egress: 4 };
 
 /// Serves a `listener` from [`bind_listener`](crate::bind_listener) with the pool's server credential. It never returns;
 /// dropping the future closes every connection.
@@ -64,15 +60,15 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
         handshakes: Budget::new("budget for handshakes", open_file_limit / 2),
         // A sixteenth of the descriptors is reserved for files, and another for peers, handshakes and refusals.
         socket_count_max: open_file_limit - open_file_limit / 16,
-        clients: PeerClass::new(open_file_limit - open_file_limit / 8, CLIENT_LINK_WEIGHTS),
-        servers: PeerClass::new(open_file_limit, SERVER_LINK_WEIGHTS),
+        clients: PeerClass::new(open_file_limit - open_file_limit / 8, TrafficClass::Client),
+        servers: PeerClass::new(open_file_limit, TrafficClass::Maintenance),
         link: Arc::default(),
     });
     server.service.attach_link(server.link.clone());
     tokio::select! {
         _ = server.accept_connections(listener) => {}
-        _ = server.link.ingress.run_timers() => {}
-        _ = server.link.egress.run_timers() => {}
+        _ = server.link.ingress.run_background_work() => {}
+        _ = server.link.egress.run_background_work() => {}
         _ = server.handshakes.evict_stalled_connections() => {}
         _ = server.clients.evict_stalled_connections() => {}
         _ = server.servers.evict_stalled_connections() => {}
@@ -184,8 +180,8 @@ impl<S: Service> Server<S> {
             identity.claims,
             class.reply_budget.clone(),
             self.link.clone(),
-            class.link_weights,
-            FixedState::default().hash_one(peer.ip()) as usize,
+            class.traffic_class,
+            FixedState::default().hash_one(peer.ip()),
         ));
         let (channel, outbox) = (&guard.0, &guard.0.outbox);
         let (read_half, write_half) = stream.split();
@@ -197,13 +193,16 @@ impl<S: Service> Server<S> {
         let wait_until_writable =
             || class.reply_budget.wait_for_peer(get_stalled_bytes, outbox.wait_until_writable(stream));
         let mut writer = pin!(outbox.send_frames(stream, |batch| deliveries.record_batch(batch), wait_until_writable));
+        // The set polls it only after a wakeup, which avoids a lock that all connections share.
+        let mut liveness =
+            FuturesUnordered::from_iter([watch_liveness(channel, stream, &class.reply_budget, get_stalled_bytes)]);
         let reader = FrameReader::new(read_half, &self.pool, Some(&class.receive_budget));
         // The reader is polled first, so that the replies to a batch of requests leave in one system call.
         let Err(error) = tokio::select! {
             biased;
             result = connection.receive_requests(reader) => result,
             result = &mut writer => return result,
-            result = watch_liveness(channel, stream, &class.reply_budget, get_stalled_bytes) => result,
+            Some(result) = liveness.next() => result,
             result = deliveries.watch_socket(&class.reply_budget) => result,
         };
         if !matches!(error, Error::Io(_)) {

@@ -18,8 +18,8 @@ with the same options, and share its failure.
 
 **Cost.** A program needs its timeout to learn that a pool is stopped. A session in which nothing advances for one timeout now fails even if earlier answers were late.
 
-**Open.** `slow_shared_link_fails_ranks` still fails: 80 of its 400 writers without the postponed replacement, and 47 with it (one run each). Their link drops most packets, so
-some processes have no progress for 30 s. Servers would have to grant fewer transfers to one client host.
+**Not enough.** In `slow_shared_link_fails_ranks`, 80 of 400 writers failed without the postponed replacement, and 47 with it (one run each).
+That needed [fewer grants to the host](congested-host.md).
 
 **Tests.** `session: timeouts::`, which replaces two tests that required the extensions, and the cases `unserved_group_triples_timeout`,
 `new_maps_extend_failing_call`, `revoked_client_times_out` and `connect_during_restart`.

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use epochstore_protocol::Result;
-use epochstore_transport::{LinkSchedule, TransferId};
+use epochstore_transport::{LinkSchedule, TrafficClass, TransferAttributes, TransferId};
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 
@@ -14,6 +14,8 @@ use super::world::World;
 
 /// Simulated fragments have a few KiB, so each byte counts as this many. Otherwise they would never fill a window.
 const BYTE_SCALE: usize = 128;
+/// The flows are divided among this many hosts.
+const HOST_COUNT: u64 = 3;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Both directions of one server process's link.
@@ -36,18 +38,23 @@ impl Link {
     pub fn new(world: &World) -> Self {
         let bytes_per_second = if world.draw_bool(0.25) { 20e6 } else { 200e6 };
         let loss_probability = if world.draw_bool(0.25) { 0.2 } else { 0.0 };
-        let create_direction = || Direction {
-            schedule: RefCell::default(),
+        let create_direction = |schedule| Direction {
+            schedule: RefCell::new(schedule),
             bytes_per_second,
             loss_probability,
             idle_time: Cell::default(),
         };
-        Self { ingress: create_direction(), egress: create_direction() }
+        Self {
+            ingress: create_direction(LinkSchedule::for_ingress()),
+            egress: create_direction(LinkSchedule::for_egress()),
+        }
     }
 
     pub fn add_flow(&self, world: &World, flow_id: u64) {
         for direction in [&self.ingress, &self.egress] {
-            direction.update_schedule(world, |schedule, _| schedule.add_flow(flow_id, 1));
+            direction.update_schedule(world, |schedule, _| {
+                schedule.add_flow(flow_id, TrafficClass::Client, flow_id % HOST_COUNT)
+            });
         }
     }
 
@@ -63,7 +70,8 @@ impl Direction {
     /// Queues a transfer, and fails if its flow is removed first. A lost grant keeps the pool from becoming idle.
     pub async fn wait_for_grant(&self, world: &World, id: TransferId, byte_count: usize) -> Result<()> {
         let (sender, mut grant) = oneshot::channel();
-        self.update_schedule(world, |schedule, now| schedule.add_transfer(now, id, byte_count * BYTE_SCALE, 0, sender))
+        let attributes = TransferAttributes { byte_count: byte_count * BYTE_SCALE, ..TransferAttributes::default() };
+        self.update_schedule(world, |schedule, now| schedule.add_transfer(now, id, attributes, sender))
             .map_err(|_| build_reset_error())?;
         if grant.try_recv() == Ok(Some(())) {
             return Ok(());
@@ -86,12 +94,12 @@ impl Direction {
         world.sleep_for(start_time - now).await;
         self.update_schedule(world, |schedule, now| schedule.record_progress(now, id));
         world.sleep_for(duration).await;
-        let has_loss = world.is_fault_phase.get() && world.draw_bool(self.loss_probability);
-        if has_loss {
+        if world.is_fault_phase.get() && world.draw_bool(self.loss_probability) {
+            self.update_schedule(world, |schedule, _| schedule.record_loss(id));
             world.count_event("link: packet retransmitted");
             world.sleep_for(world.draw_duration(50..400)).await;
         }
-        self.update_schedule(world, |schedule, now| schedule.record_delivery(now, id, has_loss));
+        self.update_schedule(world, |schedule, now| schedule.record_delivery(now, id));
     }
 
     pub fn remove_transfer(&self, world: &World, id: TransferId) {

@@ -1,12 +1,15 @@
 //! The schedule on a seeded model of a link with a limited rate, whose senders are slow, lose packets or pause.
 
+mod network;
+mod shares;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::{LinkSchedule, TransferId};
+use super::{LinkSchedule, TrafficClass, TransferAttributes, TransferId};
 
 const FRAGMENT_BYTES: usize = 256 << 10;
 const STEP: Duration = Duration::from_micros(100);
@@ -30,15 +33,26 @@ const BASE: Model = Model {
     paused_count: 0,
 };
 
+fn describe_transfer(byte_count: usize, disk_id: usize) -> TransferAttributes {
+    TransferAttributes { byte_count, container: None, disk_id: Some(disk_id) }
+}
+
 /// Returns the share of the link's rate that 1,400 senders reach, and the longest queue in bytes.
 fn run_model(model: Model, seed: u64) -> (f64, usize) {
     const SENDER_COUNT: u64 = 1400;
     const FRAGMENT_COUNT: u64 = 3;
-    let (mut schedule, mut random) = (LinkSchedule::default(), StdRng::seed_from_u64(seed));
+    let (mut schedule, mut random) = (LinkSchedule::for_ingress(), StdRng::seed_from_u64(seed));
     for flow_id in 0..model.paused_count + SENDER_COUNT {
-        schedule.add_flow(flow_id, 1);
+        schedule.add_flow(flow_id, TrafficClass::Client, 0);
         for request_id in 0..FRAGMENT_COUNT {
-            schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id }, FRAGMENT_BYTES, 0, ()).unwrap();
+            schedule
+                .add_transfer(
+                    Duration::ZERO,
+                    TransferId { flow_id, request_id },
+                    describe_transfer(FRAGMENT_BYTES, 0),
+                    (),
+                )
+                .unwrap();
         }
     }
     let (mut departures, mut queue) = (Vec::new(), VecDeque::new());
@@ -69,7 +83,10 @@ fn run_model(model: Model, seed: u64) -> (f64, usize) {
             (step_bytes, *remaining_bytes) = (step_bytes - byte_count, *remaining_bytes - byte_count);
             schedule.record_progress(now, *id);
             if *remaining_bytes == 0 {
-                schedule.record_delivery(now, *id, *has_loss);
+                if *has_loss {
+                    schedule.record_loss(*id);
+                }
+                schedule.record_delivery(now, *id);
                 schedule.remove_transfer(*id);
                 queue.pop_front();
             }
@@ -100,17 +117,22 @@ fn the_link_stays_busy_and_its_queue_short() {
 
 #[test]
 fn a_small_transfer_overtakes_large_ones_and_a_full_destination_delays_no_other() {
-    let mut schedule = LinkSchedule::default();
+    let mut schedule = LinkSchedule::for_ingress();
     let sizes = [(FRAGMENT_BYTES, 0); 100].into_iter().chain([(2 * FRAGMENT_BYTES, 1), (1000, 0)]);
-    for (flow_id, (byte_count, destination_id)) in (0..).zip(sizes) {
-        schedule.add_flow(flow_id, 1);
+    for (flow_id, (byte_count, disk_id)) in (0..).zip(sizes) {
+        schedule.add_flow(flow_id, TrafficClass::Client, 0);
         schedule
-            .add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 0 }, byte_count, destination_id, ())
+            .add_transfer(
+                Duration::ZERO,
+                TransferId { flow_id, request_id: 0 },
+                describe_transfer(byte_count, disk_id),
+                (),
+            )
             .unwrap();
     }
     let flow_ids = Vec::from_iter(std::iter::from_fn(|| {
         let (id, ()) = schedule.poll_grant(Duration::ZERO)?;
-        schedule.record_delivery(Duration::ZERO, id, false);
+        schedule.record_delivery(Duration::ZERO, id);
         Some(id.flow_id)
     }));
     assert_eq!(flow_ids, [101, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 100]);
@@ -119,10 +141,17 @@ fn a_small_transfer_overtakes_large_ones_and_a_full_destination_delays_no_other(
 }
 
 fn create_backlog() -> LinkSchedule<()> {
-    let mut schedule = LinkSchedule::default();
+    let mut schedule = LinkSchedule::for_ingress();
     for flow_id in 0..5000 {
-        schedule.add_flow(flow_id, 1);
-        schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 0 }, FRAGMENT_BYTES, 0, ()).unwrap();
+        schedule.add_flow(flow_id, TrafficClass::Client, 0);
+        schedule
+            .add_transfer(
+                Duration::ZERO,
+                TransferId { flow_id, request_id: 0 },
+                describe_transfer(FRAGMENT_BYTES, 0),
+                (),
+            )
+            .unwrap();
     }
     schedule
 }
@@ -137,7 +166,7 @@ fn a_slow_destination_that_takes_batches_keeps_the_window_small() {
     for _ in 0..100 {
         let mut batch = Vec::new();
         while let ids @ [_, ..] = &take_grants(&mut schedule, Duration::ZERO)[..] {
-            ids.iter().for_each(|&id| schedule.record_delivery(Duration::ZERO, id, false));
+            ids.iter().for_each(|&id| schedule.record_delivery(Duration::ZERO, id));
             batch.extend_from_slice(ids);
         }
         assert!(batch.len() * FRAGMENT_BYTES <= 8 << 20, "batch_count={}", batch.len());
@@ -147,16 +176,16 @@ fn a_slow_destination_that_takes_batches_keeps_the_window_small() {
 
 #[test]
 fn a_stalled_transfer_is_delivered_after_the_window_was_reset() {
-    let mut schedule = LinkSchedule::default();
+    let mut schedule = LinkSchedule::for_ingress();
     let [stalled_id, new_id] = [0, 1].map(|flow_id| TransferId { flow_id, request_id: 0 });
     let resume_time = Duration::from_secs(60);
     for (id, now) in [(stalled_id, Duration::ZERO), (new_id, resume_time)] {
-        schedule.add_flow(id.flow_id, 1);
-        schedule.add_transfer(now, id, FRAGMENT_BYTES, 0, ()).unwrap();
+        schedule.add_flow(id.flow_id, TrafficClass::Client, 0);
+        schedule.add_transfer(now, id, describe_transfer(FRAGMENT_BYTES, 0), ()).unwrap();
         assert_eq!(take_grants(&mut schedule, now), [id]);
         schedule.record_progress(now, stalled_id);
     }
-    schedule.record_delivery(resume_time, stalled_id, false);
+    schedule.record_delivery(resume_time, stalled_id);
     assert_eq!(schedule.get_counters().delivered_count, 1);
 }
 
@@ -167,7 +196,7 @@ fn one_near_peer_does_not_hold_the_window_of_distant_ones() {
         let ids = take_grants(&mut schedule, now);
         now += if round_index == 0 { STEP } else { Duration::from_millis(10) };
         for id in ids {
-            schedule.record_delivery(now, id, false);
+            schedule.record_delivery(now, id);
             schedule.remove_transfer(id);
         }
     }
@@ -188,15 +217,17 @@ fn a_partitioned_server_grants_ever_less() {
 fn cancelled_transfers_do_not_delay_the_next_one_of_their_flow() {
     let mut schedule = create_backlog();
     let get_id = |request_id| TransferId { flow_id: 7, request_id };
-    (1..16).for_each(|index| schedule.add_transfer(Duration::ZERO, get_id(index), FRAGMENT_BYTES, 0, ()).unwrap());
+    (1..16).for_each(|index| {
+        schedule.add_transfer(Duration::ZERO, get_id(index), describe_transfer(FRAGMENT_BYTES, 0), ()).unwrap()
+    });
     (0..16).for_each(|index| schedule.remove_waiting_transfer(get_id(index)).unwrap());
-    schedule.add_transfer(Duration::ZERO, get_id(16), 1000, 0, ()).unwrap();
+    schedule.add_transfer(Duration::ZERO, get_id(16), describe_transfer(1000, 0), ()).unwrap();
     assert_eq!(take_grants(&mut schedule, Duration::ZERO)[0], get_id(16));
 }
 
 fn deliver_transfers(schedule: &mut LinkSchedule<()>, now: Duration, ids: impl IntoIterator<Item = TransferId>) {
     for id in ids {
-        schedule.record_delivery(now, id, false);
+        schedule.record_delivery(now, id);
         schedule.remove_transfer(id);
     }
 }
@@ -205,19 +236,19 @@ fn deliver_transfers(schedule: &mut LinkSchedule<()>, now: Duration, ids: impl I
 fn a_small_transfer_overtakes_a_backlog_whose_service_has_begun() {
     let mut schedule = create_backlog();
     let (granted_ids, id) = (take_grants(&mut schedule, Duration::ZERO), TransferId { flow_id: 5000, request_id: 0 });
-    schedule.add_flow(id.flow_id, 1);
-    schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES / 2, 0, ()).unwrap();
+    schedule.add_flow(id.flow_id, TrafficClass::Client, 0);
+    schedule.add_transfer(Duration::ZERO, id, describe_transfer(FRAGMENT_BYTES / 2, 0), ()).unwrap();
     deliver_transfers(&mut schedule, Duration::ZERO, granted_ids);
     assert_eq!(take_grants(&mut schedule, Duration::ZERO)[0], id);
 }
 
 #[test]
 fn small_transfers_of_a_flow_are_granted_together_and_flows_still_take_turns() {
-    let mut schedule = LinkSchedule::default();
+    let mut schedule = LinkSchedule::for_ingress();
     for flow_id in 0..3 {
-        schedule.add_flow(flow_id, 1);
+        schedule.add_flow(flow_id, TrafficClass::Client, 0);
         for id in (0..20).map(|request_id| TransferId { flow_id, request_id }) {
-            schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES / 3, 0, ()).unwrap();
+            schedule.add_transfer(Duration::ZERO, id, describe_transfer(FRAGMENT_BYTES / 3, 0), ()).unwrap();
         }
     }
     for expected in [[0, 0, 0, 1, 1, 1], [2, 2, 2, 0, 0, 0]] {
@@ -245,11 +276,11 @@ fn prompt_first_bytes_grow_the_window_only_if_the_transfers_are_short_too() {
 #[test]
 fn a_congested_host_gets_few_grants_and_delays_no_other_but_paused_readers_do_not_stop_their_host() {
     for (are_readers_paused, expected_counts) in [(false, 2..=4), (true, 200..=500)] {
-        let mut schedule = LinkSchedule::for_hosts();
+        let mut schedule = LinkSchedule::for_egress();
         for flow_id in 0..1000 {
-            schedule.add_flow(flow_id, 1);
+            schedule.add_flow(flow_id, TrafficClass::Client, flow_id % 2);
             let id = TransferId { flow_id, request_id: 0 };
-            schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES, flow_id as usize % 2, ()).unwrap();
+            schedule.add_transfer(Duration::ZERO, id, describe_transfer(FRAGMENT_BYTES, 0), ()).unwrap();
         }
         let mut stalled_ids = Vec::new();
         for now in (0..1500).map(|tick| Duration::from_millis(10) * tick) {
@@ -275,11 +306,18 @@ fn a_congested_host_gets_few_grants_and_delays_no_other_but_paused_readers_do_no
 
 #[test]
 fn one_broken_connection_stops_its_host_for_at_most_a_second() {
-    let mut schedule = LinkSchedule::for_hosts();
+    let mut schedule = LinkSchedule::for_egress();
     for flow_id in 0..100 {
-        schedule.add_flow(flow_id, 1);
+        schedule.add_flow(flow_id, TrafficClass::Client, 0);
         schedule.set_waiting_for_network(flow_id, true);
-        schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 0 }, FRAGMENT_BYTES, 0, ()).unwrap();
+        schedule
+            .add_transfer(
+                Duration::ZERO,
+                TransferId { flow_id, request_id: 0 },
+                describe_transfer(FRAGMENT_BYTES, 0),
+                (),
+            )
+            .unwrap();
     }
     for now in (0..=100).map(|tick| Duration::from_millis(10) * tick) {
         schedule.expire_grants(now);
@@ -305,16 +343,23 @@ fn prompt_senders_do_not_grow_the_window_while_many_grants_expire() {
 fn suspended_flows_delay_nobody_and_gain_no_priority() {
     let mut schedule = create_backlog();
     for flow_id in 0..5000 {
-        schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 1 }, FRAGMENT_BYTES, 0, ()).unwrap();
+        schedule
+            .add_transfer(
+                Duration::ZERO,
+                TransferId { flow_id, request_id: 1 },
+                describe_transfer(FRAGMENT_BYTES, 0),
+                (),
+            )
+            .unwrap();
         schedule.set_suspended(flow_id, true);
     }
-    schedule.add_flow(5000, 1);
+    schedule.add_flow(5000, TrafficClass::Client, 0);
     for request_id in 0..10 {
         if request_id == 9 {
             (0..5000).for_each(|flow_id| schedule.set_suspended(flow_id, false));
         }
         let id = TransferId { flow_id: 5000, request_id };
-        schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES / 4, 0, ()).unwrap();
+        schedule.add_transfer(Duration::ZERO, id, describe_transfer(FRAGMENT_BYTES / 4, 0), ()).unwrap();
         assert_eq!(schedule.poll_grant(Duration::ZERO), Some((id, ())));
         deliver_transfers(&mut schedule, Duration::ZERO, [id]);
     }

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use epochstore_protocol::timeouts::PROGRESS_INTERVAL;
 use epochstore_protocol::{
-    Error, FRAGMENT_BYTES_MAX, FragmentRequest, PAYLOAD_BYTES_MAX, PoolRequest, Request, Response, Result, Role, decode,
+    ContainerId, Error, FRAGMENT_BYTES_MAX, FragmentRequest, PAYLOAD_BYTES_MAX, PoolRequest, Request, Response, Result,
+    Role, decode,
 };
 use foldhash::HashMap;
 use tokio::net::TcpStream;
@@ -21,7 +22,7 @@ use crate::authorization::authorize;
 use crate::credential::Identity;
 use crate::frame::{ANNOUNCEMENT_COUNT_MAX, Frame, FrameKind};
 use crate::handshake::ECHO_PADDING;
-use crate::link::{TransferId, Waiter};
+use crate::link::{TransferAttributes, TransferId, Waiter};
 use crate::payload_queue::PayloadQueue;
 use crate::reader::FrameReader;
 use crate::responder::{ReplyChannel, Responder};
@@ -98,7 +99,7 @@ impl<'a, S: Service> Connection<'a, S> {
                     self.channel.get_transfer_id(frame.request_id),
                     Waiter { channel: self.channel.clone(), reply: None },
                 );
-                self.channel.link.ingress.update_schedule(|schedule, now| schedule.renew_grant(now, id, waiter));
+                self.channel.link.ingress.post_update(move |schedule, now| schedule.renew_grant(now, id, waiter));
             }
             FrameKind::Cancellation => self.cancel_request(frame.request_id),
             FrameKind::Probe => {}
@@ -108,10 +109,8 @@ impl<'a, S: Service> Connection<'a, S> {
             }
             _ => {
                 let (transfer, accepted) = (self.find_transfer(&frame), self.accept_request(&frame).await?);
-                self.record_delivery(
-                    transfer,
-                    accepted.as_ref().and_then(|(request, _)| self.get_payload_queue(request)),
-                );
+                let queue = accepted.as_ref().and_then(|(request, _)| self.get_payload_queue(request));
+                self.record_delivery(transfer, queue, None);
                 self.handle_request(accepted, frame.payload).await;
                 self.finish_transfer(transfer);
             }
@@ -125,15 +124,8 @@ impl<'a, S: Service> Connection<'a, S> {
         let (transfer, mut accepted) = (self.find_transfer(&head), self.accept_request(&head).await?);
         let (payload_bytes, header_time) = (head.payload_bytes, Instant::now());
         self.wait_for_payload(reader, transfer).await?;
-        let (ingress, duration) = (&self.channel.link.ingress, header_time.elapsed());
-        let reduced_window =
-            ingress.update_schedule(|schedule, now| schedule.record_arrival(now, payload_bytes, duration));
-        if let Some(window_bytes) = reduced_window.filter(|_| transfer.is_none() && self.has_announced) {
-            // No request has the id 0, so this grant only replaces the standing window.
-            self.channel.send_control_frame(FrameKind::Grant, 0, &window_bytes);
-        }
         let queue = accepted.as_ref().and_then(|(request, _)| self.get_payload_queue(request));
-        self.record_delivery(transfer, queue);
+        self.record_delivery(transfer, queue, Some((payload_bytes, header_time.elapsed())));
         let mut permit = match queue {
             Some(queue) => Some(self.report_progress(pin!(queue.acquire_permit()), || queue.get_handled_count()).await),
             None => None,
@@ -160,27 +152,40 @@ impl<'a, S: Service> Connection<'a, S> {
         Ok(())
     }
 
-    async fn wait_for_payload(&self, reader: &mut FrameReader<'_>, transfer: Option<TransferId>) -> Result<()> {
-        let count_bytes = || count_received_bytes(self.stream);
+    async fn wait_for_payload(&mut self, reader: &mut FrameReader<'_>, transfer: Option<TransferId>) -> Result<()> {
+        let (stream, mut reordered_packet_count) = (self.stream, self.reordered_packet_count);
+        let count_bytes = || count_received_bytes(stream);
         let arrival =
             pin!(self.class.partial_payloads.wait_for_peer(|| count_bytes() as usize, reader.wait_for_frame()));
-        tokio::select! {
+        let result = tokio::select! {
             biased;
             result = self.report_progress(arrival, count_bytes) => result,
-            never = self.watch_arrival(transfer) => match never {},
-        }
+            never = self.watch_arrival(transfer, &mut reordered_packet_count) => match never {},
+        };
+        self.reordered_packet_count = reordered_packet_count;
+        result
     }
 
-    /// Keeps the grant of `transfer` from expiring while its bytes arrive.
-    async fn watch_arrival(&self, transfer: Option<TransferId>) -> Infallible {
+    /// Keeps the grant of `transfer` from expiring while its bytes arrive, and reports its losses.
+    async fn watch_arrival(&self, transfer: Option<TransferId>, reordered_packet_count: &mut u32) -> Infallible {
         let Some(id) = transfer else { return pending().await };
-        let mut received_bytes = 0;
+        let (ingress, mut received_bytes) = (&self.channel.link.ingress, 0);
         loop {
-            self.channel.link.ingress.update_schedule(|schedule, now| schedule.record_progress(now, id));
+            ingress.post_update(move |schedule, now| schedule.record_progress(now, id));
             let (old_bytes, progress_time) = (received_bytes, Instant::now());
             while received_bytes == old_bytes {
                 sleep(ARRIVAL_POLL_INTERVAL.max(progress_time.elapsed() / 4)).await;
                 received_bytes = count_received_bytes(self.stream);
+                // A lost packet and a reordered one both let later ones arrive first. Only a lost one stops the stream.
+                if received_bytes == old_bytes {
+                    let packet_count = count_reordered_packets(self.stream);
+                    if std::mem::replace(reordered_packet_count, packet_count) != packet_count {
+                        ingress.post_update(move |schedule, now| {
+                            schedule.record_loss(id);
+                            schedule.record_host_loss(now, id.flow_id);
+                        });
+                    }
+                }
             }
         }
     }
@@ -189,15 +194,29 @@ impl<'a, S: Service> Connection<'a, S> {
         (frame.kind == FrameKind::Payload).then(|| self.channel.get_transfer_id(frame.request_id))
     }
 
-    /// The transfer counts against its `queue`, if it has one, until [`Self::finish_transfer`].
-    fn record_delivery(&mut self, transfer: Option<TransferId>, queue: Option<&PayloadQueue>) {
-        let Some(id) = transfer else { return };
-        // A receiver sees a lost packet as later ones that arrive before it.
-        let packet_count = count_reordered_packets(self.stream);
-        let has_loss = std::mem::replace(&mut self.reordered_packet_count, packet_count) != packet_count;
-        self.channel.link.ingress.update_schedule(|schedule, now| {
-            schedule.record_delivery(now, id, has_loss);
-            if queue.is_none() {
+    /// The transfer counts against its `queue`, if it has one, until [`Self::finish_transfer`]. `arrival` has the length of
+    /// a bulk payload, and the time from its header to its last byte.
+    fn record_delivery(
+        &self,
+        transfer: Option<TransferId>,
+        queue: Option<&PayloadQueue>,
+        arrival: Option<(usize, Duration)>,
+    ) {
+        if transfer.is_none() && arrival.is_none() {
+            return;
+        }
+        let has_queue = queue.is_some();
+        let standing_sender = (transfer.is_none() && self.has_announced).then(|| self.channel.clone());
+        self.channel.link.ingress.post_update(move |schedule, now| {
+            let reduced_window =
+                arrival.and_then(|(byte_count, duration)| schedule.record_arrival(now, byte_count, duration));
+            if let Some((channel, window_bytes)) = standing_sender.zip(reduced_window) {
+                // No request has the id 0, so this grant only replaces the standing window.
+                channel.send_control_frame(FrameKind::Grant, 0, &window_bytes);
+            }
+            let Some(id) = transfer else { return };
+            schedule.record_delivery(now, id);
+            if !has_queue {
                 schedule.remove_transfer(id);
             }
         });
@@ -205,7 +224,7 @@ impl<'a, S: Service> Connection<'a, S> {
 
     fn finish_transfer(&self, transfer: Option<TransferId>) {
         if let Some(id) = transfer {
-            self.channel.link.ingress.update_schedule(|schedule, _| schedule.remove_transfer(id));
+            self.channel.link.ingress.post_update(move |schedule, _| drop(schedule.remove_transfer(id)));
         }
     }
 
@@ -265,15 +284,19 @@ impl<'a, S: Service> Connection<'a, S> {
             self.channel.send_control_frame(FrameKind::Reply, request_id, &Result::<Response>::Err(error));
             return Ok(());
         }
-        let destination_id = self.get_payload_queue(&request).map_or(0, |queue| std::ptr::from_ref(queue).addr());
+        let disk_id = self.get_payload_queue(&request).map(|queue| std::ptr::from_ref(queue).addr());
+        let attributes = TransferAttributes { byte_count: payload_bytes, container: find_container(&request), disk_id };
         self.has_announced = true;
-        self.announcements.insert(request_id, Announcement { request, payload_bytes, arrival_time: Instant::now() });
+        let announcement = Announcement { request, payload_bytes, arrival_time: Instant::now() };
+        if self.announcements.insert(request_id, announcement).is_some() {
+            return Err(Error::Malformed(format!("request {request_id} was announced twice")));
+        }
         let (id, waiter) =
             (self.channel.get_transfer_id(request_id), Waiter { channel: self.channel.clone(), reply: None });
-        let ingress = &self.channel.link.ingress;
-        let result = ingress
-            .update_schedule(|schedule, now| schedule.add_transfer(now, id, payload_bytes, destination_id, waiter));
-        result.map_err(|_| Error::Malformed(format!("request {request_id} was announced twice")))
+        self.channel.link.ingress.post_update(move |schedule, now| {
+            assert!(schedule.add_transfer(now, id, attributes, waiter).is_ok(), "{id:?} ended with its announcement");
+        });
+        Ok(())
     }
 
     /// Answers a request with an error if its payload, in either direction, has not been sent.
@@ -314,6 +337,7 @@ impl<'a, S: Service> Connection<'a, S> {
             kind => return Err(Error::Malformed(format!("expected a request, but received a {kind:?} frame"))),
         };
         responder.issuer = self.identity.issuer.map(|issuer| issuer.id);
+        responder.container = request.as_ref().ok().and_then(find_container);
         match request {
             Ok(request) => return Ok(Some((request, responder))),
             Err(error) => responder.send(Err(error)),
@@ -370,6 +394,13 @@ fn needs_access_lease(request: &Request) -> bool {
             | Request::WaitForMap { .. }
             | Request::GetStatus
     )
+}
+
+fn find_container(request: &Request) -> Option<ContainerId> {
+    match request {
+        Request::Fragment { scope, .. } => Some(scope.container),
+        _ => None,
+    }
 }
 
 /// Returns the payload size of the reply to a fetch, so that its memory is reserved before the disk is read.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use epochstore_protocol::Result;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -118,8 +119,11 @@ impl<'a> Deliveries<'a> {
         let is_waiting = !state.replies.is_empty()
             && (state.progress_time.elapsed() < PAUSE_DURATION_MIN || count_packets_in_flight(self.stream) > 0);
         if std::mem::replace(&mut state.is_waiting_for_network, is_waiting) != is_waiting {
-            let ReplyChannel { link, flow_id, .. } = self.channel;
-            link.egress.update_schedule(|schedule, _| schedule.set_waiting_for_network(*flow_id, is_waiting));
+            let flow_id = self.channel.flow_id;
+            self.channel
+                .link
+                .egress
+                .post_update(move |schedule, _| schedule.set_waiting_for_network(flow_id, is_waiting));
         }
     }
 
@@ -135,15 +139,19 @@ impl<'a> Deliveries<'a> {
             let retransmission_count = count_retransmissions(self.stream);
             has_loss = std::mem::replace(&mut state.retransmission_count, retransmission_count) != retransmission_count;
         }
-        self.channel.link.egress.update_schedule(|schedule, now| {
-            for (request_id, _) in state.replies.drain(..delivered_count) {
-                let id = self.channel.get_transfer_id(request_id);
-                schedule.record_delivery(now, id, has_loss);
+        let get_id = |&(request_id, _): &(u64, _)| self.channel.get_transfer_id(request_id);
+        let delivered_ids: SmallVec<[_; 2]> =
+            state.replies.drain(..delivered_count).map(|reply| get_id(&reply)).collect();
+        let started_id = state.replies.front().filter(|(_, offsets)| offsets.start < offset).map(get_id);
+        self.channel.link.egress.post_update(move |schedule, now| {
+            for id in delivered_ids {
+                if has_loss {
+                    schedule.record_loss(id);
+                }
+                schedule.record_delivery(now, id);
                 schedule.remove_transfer(id);
             }
-            if let Some((request_id, _)) = state.replies.front().filter(|(_, offsets)| offsets.start < offset) {
-                schedule.record_progress(now, self.channel.get_transfer_id(*request_id));
-            }
+            started_id.inspect(|&id| schedule.record_progress(now, id));
         });
     }
 }

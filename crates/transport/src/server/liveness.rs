@@ -45,7 +45,9 @@ pub(super) async fn watch_liveness(
         }
         let probe_time = Instant::now();
         let is_in_transit = || probe_time.elapsed() < TRANSIT_TIMEOUT && count_packets_in_flight(stream) > 0;
-        let get_amount = || if is_in_transit() { 0 } else { get_stalled_bytes() };
+        // A probe of all peers must not count all reply memory as stalled.
+        let get_amount =
+            || if probe_time.elapsed() < PROBE_TIMEOUT || is_in_transit() { 0 } else { get_stalled_bytes() };
         // Boxed, so that an idle connection does not keep its state.
         Box::pin(reply_budget.wait_for_peer(get_amount, probe_peer(channel, stream, is_sample))).await?;
     }
@@ -69,7 +71,16 @@ async fn probe_peer(channel: &Arc<ReplyChannel>, stream: &TcpStream, is_sample: 
     let is_answered =
         timeout(PROBE_TIMEOUT, &mut answer).await.is_ok() || count_received_packets(stream) != packet_count;
     if is_sample {
-        channel.link.record_sample(is_answered);
+        // The kernel of a paused peer acknowledges the probe. This finds a host whose payloads do not arrive at all.
+        let has_loss = !is_answered && count_packets_in_flight(stream) > 0;
+        // Further probes would add to the congestion. They are needed only to free the replies of a host that has failed.
+        if !has_loss || channel.has_reserved_replies() {
+            channel.link.record_sample(is_answered);
+        }
+        if has_loss {
+            let flow_id = channel.flow_id;
+            channel.link.ingress.post_update(move |schedule, now| schedule.record_host_loss(now, flow_id));
+        }
     }
     if !is_answered {
         channel.set_suspended(true);

@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::budget::Budget;
 use crate::descriptors::{LASTING_SOCKETS, SocketPermit};
-use crate::link::LinkWeights;
+use crate::link::TrafficClass;
 
 /// Bound of the receive buffers, and twice that of the stalled payloads in the kernel.
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
@@ -22,8 +22,7 @@ const _: () = assert!(2 * (MESSAGE_BYTES_MAX + 2 * PAYLOAD_BYTES_MAX) <= RECEIVE
 pub(super) struct PeerClass {
     connection_count_max: usize,
     connections: Semaphore,
-    /// The weight of each connection in the schedule of the link.
-    pub link_weights: LinkWeights,
+    pub traffic_class: TrafficClass,
     pub receive_budget: Budget,
     pub partial_payloads: Budget,
     pub reply_budget: Arc<Budget>,
@@ -31,11 +30,11 @@ pub(super) struct PeerClass {
 }
 
 impl PeerClass {
-    pub fn new(connection_count_max: usize, link_weights: LinkWeights) -> Self {
+    pub fn new(connection_count_max: usize, traffic_class: TrafficClass) -> Self {
         Self {
             connection_count_max,
             connections: Semaphore::new(connection_count_max),
-            link_weights,
+            traffic_class,
             receive_budget: Budget::new("memory for partial frames", RECEIVE_BUDGET_BYTES),
             partial_payloads: Budget::new("kernel memory for partial payloads", RECEIVE_BUDGET_BYTES),
             reply_budget: Arc::new(Budget::new("memory for unsent replies", REPLY_BUDGET_BYTES)),

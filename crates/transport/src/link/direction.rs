@@ -1,0 +1,214 @@
+//! Runs the schedule of one direction for all network threads, none of which waits for another.
+//!
+//! A thread appends its update to a lock-free queue. If no other thread is applying updates, it applies all that are queued
+//! and sends the grants that result. So the batches grow with the load, and the schedule stays in one core's cache meanwhile.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::Duration;
+
+use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::probes::SAMPLE_INTERVAL;
+use super::schedule::LinkSchedule;
+use crate::frame::{EncodedFrame, FrameKind};
+use crate::responder::{Charge, ReplyChannel};
+
+const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
+/// The acknowledgment of each report crosses the congested link.
+const CONGESTED_PROGRESS_FACTOR: u32 = 3;
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Expiries can keep the queue empty, and the samples must then go on.
+const TIMER_LINGER_DURATION: Duration = Duration::from_millis(500);
+/// A thread applies at most this many batches in a row, because its own connection waits meanwhile.
+const BATCH_COUNT_MAX: usize = 4;
+
+type Update = Box<dyn FnOnce(&mut LinkSchedule<Waiter>, Duration) + Send>;
+/// Tells a connection that its queue advances.
+type Report = (Arc<ReplyChannel>, FrameKind);
+
+pub(crate) struct Direction {
+    state: Mutex<DirectionState>,
+    updates: mpsc::Sender<(Duration, Update)>,
+    /// The thread that raises this from zero must apply updates until it is zero again, or notify `handover`.
+    posted_count: AtomicUsize,
+    handover: Notify,
+    start_time: Instant,
+    expiry_needed: Notify,
+    /// Copies of the schedule's state after the latest batch.
+    has_shared_backlog: AtomicBool,
+    delivered_count: AtomicU64,
+}
+
+struct DirectionState {
+    schedule: LinkSchedule<Waiter>,
+    /// Each with the time at which it was posted.
+    updates: mpsc::Receiver<(Duration, Update)>,
+    /// Keeps the schedule's time from decreasing.
+    update_time: Duration,
+    /// The holder of the latest grant, unless it has been sampled.
+    latest_grantee: Weak<ReplyChannel>,
+}
+
+/// An announced payload, or a `reply` to send.
+pub(crate) struct Waiter {
+    pub(crate) channel: Arc<ReplyChannel>,
+    pub(crate) reply: Option<Box<(EncodedFrame, Charge)>>,
+}
+
+impl Direction {
+    pub(super) fn new(schedule: LinkSchedule<Waiter>) -> Self {
+        let (sender, updates) = mpsc::channel();
+        let state = DirectionState { schedule, updates, update_time: Duration::ZERO, latest_grantee: Weak::new() };
+        Self {
+            state: Mutex::new(state),
+            updates: sender,
+            posted_count: AtomicUsize::new(0),
+            handover: Notify::new(),
+            start_time: Instant::now(),
+            expiry_needed: Notify::new(),
+            has_shared_backlog: AtomicBool::new(false),
+            delivered_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Has some thread call `update` with the schedule and the present time, in the order of the calls.
+    pub(crate) fn post_update(&self, update: impl FnOnce(&mut LinkSchedule<Waiter>, Duration) + Send + 'static) {
+        self.updates.send((self.start_time.elapsed(), Box::new(update))).expect("`state` has the receiver");
+        if self.posted_count.fetch_add(1, Ordering::AcqRel) == 0 {
+            self.apply_batches();
+        }
+    }
+
+    fn apply_batches(&self) {
+        for _ in 0..BATCH_COUNT_MAX {
+            let posted_count = self.posted_count.load(Ordering::Acquire);
+            self.update_schedule(|_, _| ());
+            if self.posted_count.fetch_sub(posted_count, Ordering::AcqRel) == posted_count {
+                return;
+            }
+        }
+        self.handover.notify_one();
+    }
+
+    /// Applies the posted updates and then `update`, and starts the transfers that may. It waits for other threads, so it
+    /// is for rare events.
+    pub(crate) fn update_schedule<T>(&self, update: impl FnOnce(&mut LinkSchedule<Waiter>, Duration) -> T) -> T {
+        let mut state = self.state.lock();
+        let DirectionState { schedule, updates, update_time, latest_grantee } = &mut *state;
+        let was_expiry_needed = schedule.is_expiry_needed();
+        for (post_time, posted_update) in updates.try_iter() {
+            *update_time = post_time.max(*update_time);
+            posted_update(schedule, *update_time);
+        }
+        let now = self.start_time.elapsed();
+        let output = update(schedule, now);
+        let grants = SmallVec::<[_; 4]>::from_iter(std::iter::from_fn(|| schedule.poll_grant(now)));
+        let (standing_bytes, is_expiry_needed) = (schedule.get_standing_window_bytes(now), schedule.is_expiry_needed());
+        if let Some((_, waiter)) = grants.last() {
+            *latest_grantee = Arc::downgrade(&waiter.channel);
+        }
+        self.has_shared_backlog.store(schedule.has_shared_backlog(), Ordering::Relaxed);
+        self.delivered_count.store(schedule.get_counters().delivered_count, Ordering::Relaxed);
+        drop(state);
+        if is_expiry_needed && !was_expiry_needed {
+            self.expiry_needed.notify_one();
+        }
+        for (id, Waiter { channel, reply }) in grants {
+            match reply.map(|reply| *reply) {
+                Some((frame, charge)) => channel.outbox.push_frame(frame, Some(charge)),
+                None => channel.send_control_frame(FrameKind::Grant, id.request_id, &standing_bytes),
+            }
+        }
+        output
+    }
+
+    /// See [`LinkSchedule::has_shared_backlog`].
+    pub(crate) fn has_shared_backlog(&self) -> bool {
+        self.has_shared_backlog.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_delivered_count(&self) -> u64 {
+        self.delivered_count.load(Ordering::Relaxed)
+    }
+
+    /// Must be polled for as long as the schedule is used.
+    pub(crate) async fn run_background_work(&self) -> Infallible {
+        let apply_updates = async {
+            loop {
+                self.handover.notified().await;
+                self.apply_batches();
+                tokio::task::coop::consume_budget().await;
+            }
+        };
+        tokio::select! { never = apply_updates => never, never = self.run_timers() => never }
+    }
+
+    /// Expires grants, samples peers and reports progress for as long as it is polled. An idle link has no timer.
+    async fn run_timers(&self) -> Infallible {
+        loop {
+            self.expiry_needed.notified().await;
+            let mut report_time = Instant::now() + PROGRESS_INTERVAL / 2;
+            let mut sample_time = Instant::now() + SAMPLE_INTERVAL;
+            let (mut end_time, mut sampled_late_count) =
+                (Instant::now(), self.state.lock().schedule.get_counters().late_count);
+            let (mut reports, mut batch_length) = (Vec::new(), 0);
+            loop {
+                sleep(EXPIRY_INTERVAL).await;
+                let (is_expiry_needed, counters) = self.update_schedule(|schedule, now| {
+                    let is_expiry_needed = schedule.is_expiry_needed();
+                    schedule.expire_grants(now);
+                    (is_expiry_needed, schedule.get_counters())
+                });
+                if is_expiry_needed {
+                    end_time = Instant::now() + TIMER_LINGER_DURATION;
+                } else if Instant::now() >= end_time {
+                    break;
+                }
+                let is_sample_needed = counters.waiting_bytes > 0 || counters.late_count > sampled_late_count;
+                if is_sample_needed && Instant::now() >= sample_time {
+                    (sample_time, sampled_late_count) = (Instant::now() + SAMPLE_INTERVAL, counters.late_count);
+                    self.take_sample().inspect(|channel| channel.sample_requested.notify_waiters());
+                }
+                if Instant::now() >= report_time {
+                    send_reports(reports);
+                    let interval;
+                    (reports, interval) = self.list_reports();
+                    report_time = Instant::now() + interval;
+                    // The acknowledgments of one burst would overflow the queue of a host with many connections.
+                    let batch_count = interval.div_duration_f64(2 * EXPIRY_INTERVAL) as usize;
+                    batch_length = reports.len().div_ceil(batch_count);
+                }
+                send_reports(reports.drain(reports.len().saturating_sub(batch_length)..));
+            }
+        }
+    }
+
+    /// Returns the latest grantee. A congested host gets few grants, but its samples must show whether it still is.
+    fn take_sample(&self) -> Option<Arc<ReplyChannel>> {
+        let state = &mut *self.state.lock();
+        let grantee = std::mem::take(&mut state.latest_grantee).upgrade();
+        grantee.or_else(|| Some(state.schedule.find_congested_item(self.start_time.elapsed())?.channel.clone()))
+    }
+
+    /// Also returns the time until the next reports. Each connection keeps its position, and so that interval.
+    fn list_reports(&self) -> (Vec<Report>, Duration) {
+        let (mut reports, mut interval) = (Vec::new(), Duration::ZERO);
+        for (waiter, is_congested) in self.state.lock().schedule.list_advancing_items(self.start_time.elapsed()) {
+            reports
+                .push((waiter.channel.clone(), if is_congested { FrameKind::Congestion } else { FrameKind::Progress }));
+            interval += PROGRESS_INTERVAL_PER_CONNECTION * if is_congested { CONGESTED_PROGRESS_FACTOR } else { 1 };
+        }
+        reports.sort_unstable_by_key(|(channel, _)| channel.flow_id);
+        (reports, interval.clamp(PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX))
+    }
+}
+
+fn send_reports(reports: impl IntoIterator<Item = Report>) {
+    reports.into_iter().for_each(|(channel, kind)| channel.send_report(kind));
+}

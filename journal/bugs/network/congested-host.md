@@ -1,0 +1,27 @@
+# Hundreds of writers behind one slow link timed out
+
+**Found by** a model as a tester.
+
+**Symptom.** Of 400 processes that each wrote 64 KiB through a shared uplink of 4 Mbit/s, 47 to 113 got `Unavailable`. The link dropped 85% of the packets.
+
+**Cause.** A grant that expired admitted another, because its sender might be paused. So about 400 payloads competed for a queue of 50
+packets. Each lost packet then made a process dial again, or ask another server for the map: 700 connects per second.
+
+**Fix.** A host is *congested* once eight of its transfers in a row have started late and it loses packets. A paused process shows no loss,
+because its kernel acknowledges a probe, and a lossy link without a queue has prompt starts. All late grants count against such a host's window.
+Its waiting connections are told so, spread over time, and their sessions then poll the map every 4 s.
+
+**What failed.** Single runs:
+
+| change | failed processes |
+|---|---|
+| loss known only from payloads that stall with a gap; most payloads never began to arrive | 113 |
+| and from retransmitted probes; but expiries kept the queue empty, so no timer ran and nothing was probed | 96 |
+| a timer from four grants on, and probes of the waiting connections | 24 |
+| and a window of at least 64 KiB, and progress reports while only the host's window holds a transfer back | 4 |
+
+A retransmission is no evidence by itself: busy processes on loopback caused them too, and their host was taken for congested. The probe must still be unacknowledged after 0.3 s.
+
+**Cost.** While its host is congested, a session learns of a new map up to 4 s later.
+
+**Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`.
