@@ -99,6 +99,7 @@ def _is_expected_attempt_refusal(call: Call, model: CheckpointModel) -> bool:
 
 
 def _check_independence(model: CheckpointModel) -> Iterator[Violation]:
+    """P6 exempts the waits for a shared commit and the beginnings during one, which this workload does not make."""
     pauses = select_calls(model.calls, "pause_client")
     for pause in pauses:
         for call in model.calls:

@@ -28,6 +28,15 @@ static void advance_state(double *t, int64_t count, int left, int right) {
     }
 }
 
+// Waits for the background commit of `*checkpoint`, unless that is 0, and sets it to 0.
+static void finish_checkpoint(epochstore_handle *checkpoint, int rank) {
+    if (!*checkpoint) return;
+    int64_t step;
+    check_status(epochstore_get_step(*checkpoint, &step));
+    check_status(epochstore_mpi_wait_for_commit(MPI_COMM_WORLD, checkpoint, -1));
+    if (rank == 0) printf("committed step %" PRId64 "\n", step);
+}
+
 int main(int argc, char **argv) {
     int rank, rank_count;
     MPI_Init(&argc, &argv);
@@ -58,21 +67,25 @@ int main(int argc, char **argv) {
         check_status(epochstore_get_step(checkpoint, &step));
         check_status(epochstore_get(checkpoint, "temperature", &interior, EPOCHSTORE_FLOAT64, t, buffer_bytes));
         check_status(epochstore_mpi_close(MPI_COMM_WORLD, checkpoint));
+        checkpoint = 0;
         if (rank == 0) printf("restarted from step %" PRId64 "\n", step);
     }
 
     while (step < last_step) {
         advance_state(t, count, (rank + rank_count - 1) % rank_count, (rank + 1) % rank_count);
         if (++step % interval != 0 && step != last_step) continue;
-        check_status(epochstore_mpi_begin_checkpoint(MPI_COMM_WORLD, run, step, NULL, &checkpoint));
+        finish_checkpoint(&checkpoint, rank);
+        int flags = EPOCHSTORE_ALL_RANKS_DEFINE;
+        check_status(epochstore_mpi_begin_checkpoint_with_flags(MPI_COMM_WORLD, run, step, NULL, flags, &checkpoint));
         status = epochstore_define(checkpoint, &variable);
         if (status == EPOCHSTORE_OK) {
             status = epochstore_put(checkpoint, "temperature", &interior, EPOCHSTORE_FLOAT64, t, buffer_bytes, 0);
         }
-        check_status(epochstore_mpi_commit(MPI_COMM_WORLD, checkpoint, status));
-        if (rank == 0) printf("committed step %" PRId64 "\n", step);
+        // The put has copied `t`, so the computation continues while the checkpoint is stored.
+        check_status(epochstore_mpi_start_commit(MPI_COMM_WORLD, checkpoint, status));
     }
 
+    finish_checkpoint(&checkpoint, rank);
     check_status(epochstore_close(run));
     free(t);
     return MPI_Finalize();

@@ -16,7 +16,8 @@ program stencil
   real(real64), allocatable :: t(:, :, :)
   integer :: rank, rank_count, first_z, plane_count
   integer(int64) :: step, last_step, checkpoint_interval
-  integer(epochstore_handle) :: run
+  ! `pending` is the checkpoint whose commit runs in the background, or 0.
+  integer(epochstore_handle) :: run, pending = 0
 
   call MPI_Init()
   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
@@ -36,6 +37,7 @@ program stencil
     step = step + 1
     if (mod(step, checkpoint_interval) == 0 .or. step == last_step) call write_checkpoint()
   end do
+  call finish_checkpoint()
   call epochstore_close(run)
   call MPI_Finalize()
 
@@ -43,12 +45,22 @@ contains
 
   subroutine write_checkpoint()
     integer(epochstore_handle) :: checkpoint
-    call epochstore_mpi_begin_checkpoint(comm, run, step, checkpoint)
+    call finish_checkpoint()
+    call epochstore_mpi_begin_checkpoint(comm, run, step, checkpoint, all_ranks_define=.true.)
     call epochstore_define(checkpoint, 'temperature', EPOCHSTORE_FLOAT64, [nx, ny, nz], dimension_names=['x', 'y', 'z'])
     if (rank == 0) call epochstore_set_attribute(checkpoint, 'units', 'K', variable='temperature')
     call epochstore_put(checkpoint, 'temperature', t(1:nx, 1:ny, 1:plane_count), start=[1, 1, first_z])
-    call epochstore_mpi_commit(comm, checkpoint)
-    if (rank == 0) print '(a,i0)', 'committed step ', step
+    ! The put has copied `t`, so the computation continues while the checkpoint is stored.
+    call epochstore_mpi_start_commit(comm, checkpoint)
+    pending = checkpoint
+  end subroutine
+
+  subroutine finish_checkpoint()
+    integer(int64) :: pending_step
+    if (pending == 0) return
+    call epochstore_get_step(pending, pending_step)
+    call epochstore_mpi_wait_for_commit(comm, pending)
+    if (rank == 0) print '(a,i0)', 'committed step ', pending_step
   end subroutine
 
   ! Reads the latest checkpoint, or sets the initial state if there is none.

@@ -19,6 +19,8 @@ current ones.
 - [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
 - [writer-streams](writer-streams.md): checkpoints as one stream per rank, with a manifest that the commit merges.
 - [fused-encoding](fused-encoding.md): checksums and parities in one pass.
+- [checkpoint-fixed-costs](checkpoint-fixed-costs.md): defines, schemas, tickets and round trips that do not depend on a checkpoint's bytes.
+- [shared-commit](shared-commit.md): the commit that completes while the model computes.
 - [close-records](close-records.md): the evidence that a checkpoint's writers have finished, and its cost.
 - [tile-placement](tile-placement.md): placement by tile against placement by writer, on six workloads and two pool sizes.
 - [flow-control](flow-control.md): windows granted in receipts, payloads that wait in the kernel, and progress frames.

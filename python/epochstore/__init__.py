@@ -21,6 +21,7 @@ from epochstore.container import (
 from epochstore.decomposition import Decomposition
 from epochstore.errors import (
     AlreadyExistsError,
+    CommitPendingError,
     ConditionFailedError,
     DataUnreadableError,
     EpochInFutureError,
@@ -53,6 +54,7 @@ __all__ = [
     "Checkpoint",
     "CheckpointInfo",
     "CheckpointWriter",
+    "CommitPendingError",
     "ConditionFailedError",
     "Container",
     "Coverage",

@@ -60,6 +60,10 @@ class ConditionFailedError(Error):
     """A conditional put found another value, or a commit found unflushed puts."""
 
 
+class CommitPendingError(Error):
+    """The commit was still pending at the end of a wait, and continues."""
+
+
 class FencedError(Error):
     """The attempt has ended, or a newer job has taken over the run. Stop writing."""
 

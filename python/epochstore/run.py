@@ -24,6 +24,7 @@ class Run(Container):
         base_id: int | None = None,
         no_base: bool = False,
         writer_count: int | None = None,
+        all_ranks_define: bool = False,
     ) -> CheckpointWriter:
         """Begin a checkpoint. Call it in one process, and pickle the result to the others.
 
@@ -37,13 +38,17 @@ class Run(Container):
         With `writer_count`, the commit fails unless that many processes have finished: this one, and each other one
         that has left a `with` block of its copy or called `close`. Without it, an attempt that is pickled, or is open
         during a fork, must write every element of its variables, and every variable of the latest checkpoint.
+
+        With `all_ranks_define`, no define waits for a write. Each process must then define the variables that it opens
+        by name, and repeat their `_FillValue`. `EPOCHSTORE_ALL_RANKS_DEFINE=1` also sets it.
         """
         step = check_step(step)
         if writer_count is not None:
             writer_count = check_integer("writer_count", writer_count, 1, 2**32 - 1)
         if no_base and (base_step is not None or base_id is not None):
             raise InvalidArgumentError(f"no_base=True excludes {base_step=} and {base_id=}")
-        native = self._get_native().begin_checkpoint(step, None if no_base else build_selector(base_step, base_id))
+        base = None if no_base else build_selector(base_step, base_id)
+        native = self._get_native().begin_checkpoint(step, base, bool(all_ranks_define))
         if writer_count is not None:
             native.set_writer_count(writer_count)
         return CheckpointWriter(self.pool, step, native)

@@ -45,7 +45,7 @@ from epochstore._types import (
     parse_type_name,
 )
 from epochstore.decomposition import Decomposition
-from epochstore.errors import Error, InvalidArgumentError
+from epochstore.errors import CommitPendingError, Error, InvalidArgumentError
 
 if TYPE_CHECKING:
     from epochstore.pool import Pool
@@ -81,11 +81,11 @@ class PendingCommit:
     the status 0 becomes 1.
     """
 
-    def __init__(self, writer: _native.Writer) -> None:
+    def __init__(self, writer: _native.Writer, start_commit: Callable[[], None]) -> None:
         self._writer = writer
         self._process_id = os.getpid()
         get_process_state().register_exit_handler()
-        self._task = writer.start_commit()
+        start_commit()
         if multiprocessing.util.is_exiting():
             # The exit handler may already have run.
             get_process_state().finish_commits()
@@ -93,13 +93,21 @@ class PendingCommit:
     def is_done(self, timeout: float = 0.0) -> bool:
         """Return whether the commit has ended, after waiting up to `timeout` seconds for that."""
         self._check_process()
-        return self._task.wait(convert_seconds("timeout", timeout))
+        return self._writer.test_commit(convert_seconds("timeout", timeout))
 
-    def wait(self) -> CheckpointInfo:
-        """Return the complete checkpoint, or raise the commit's error."""
+    def wait(self, timeout: float | None = None) -> CheckpointInfo:
+        """Return the complete checkpoint, or raise the commit's error.
+
+        After `timeout` seconds it raises `CommitPendingError`, and the commit continues.
+        """
         self._check_process()
         try:
             with _guard_zero_copy_buffers(self._writer):
+                if timeout is not None and not self.is_done(timeout):
+                    raise CommitPendingError(
+                        f"the commit is still pending after {timeout=} s: data is in flight, or a writer has not called"
+                        " start_shared_commit(); wait again, or abort it in the process that began it"
+                    )
                 return CheckpointInfo(*self._writer.commit())
         except KeyboardInterrupt:
             get_process_state().has_interrupted_commit = True
@@ -172,6 +180,16 @@ class _LocalWriter:
         owner_thread_ids = [other.thread_id for other in self.blocks.copy() if other.should_commit]
         return block.thread_id not in (threading.get_ident(), *owner_thread_ids)
 
+    def release_own_blocks(self) -> None:
+        """Leave only the blocks of worker threads, for which a background commit waits."""
+        for block in itertools.filterfalse(self.is_worker_block, self.blocks.copy()):
+            self.release_block(block)
+
+    def start_shared_commit(self) -> None:
+        # A refused start must leave the blocks as they are.
+        self.native.start_shared_commit(self.writer_id)
+        self.release_own_blocks()
+
     def wait_for_blocks(self) -> None:
         """Make the commit fail unless the worker threads leave their `with` blocks in time."""
         # Counting the delays excludes any time for which the process is suspended.
@@ -232,7 +250,9 @@ class _LocalWriter:
 
     def prepare_copy(self) -> None:
         if self.process_id == os.getpid() and not self.has_ended and (self.is_owner or self.blocks):
-            self.native.mark_exported()
+            # If this fails, the flush makes the definitions visible.
+            with contextlib.suppress(Error):
+                self.native.publish_handle()
             # A failed put is permanent, so the next flush or commit reports it.
             with contextlib.suppress(Error):
                 self.native.flush()
@@ -371,10 +391,19 @@ class CheckpointWriter(Handle[_LocalWriter]):
         """Commit in the background. The next checkpoint can begin meanwhile."""
         local = self._get_native()
         if local.is_owner:
-            # The background commit waits for the remaining blocks.
-            for block in itertools.filterfalse(local.is_worker_block, local.blocks.copy()):
-                local.release_block(block)
-        commit = PendingCommit(local.native)
+            local.release_own_blocks()
+        commit = PendingCommit(local.native, local.native.start_commit)
+        local.has_ended = True
+        return commit
+
+    def start_shared_commit(self) -> PendingCommit:
+        """End this process's part of a commit that completes in the background, once all have called this.
+
+        It needs a `writer_count`, and waits for nothing. Every process gets the same result. A missing one leaves the
+        commit pending until `abort`, and the job's next beginning waits while it is.
+        """
+        local = self._get_native()
+        commit = PendingCommit(local.native, local.start_shared_commit)
         local.has_ended = True
         return commit
 

@@ -24,10 +24,11 @@ SERVER_COUNT = 6
 
 # The timer thread runs only if the blocked call has released the GIL.
 INTERRUPTED_SCRIPT = """
-import os, signal, sys, threading, epochstore
+import os, pickle, signal, sys, threading, epochstore
 signal.signal(signal.SIGINT, signal.default_int_handler)
 run = epochstore.connect(sys.argv[1], timeout=3600).container("run")
 variable, checkpoint = run.open_checkpoint()["v"], run.begin_checkpoint(1)
+pickle.dumps(checkpoint)  # A define waits for the pool only after an export.
 print("ready", flush=True)
 input()
 for call in (lambda: variable[:], lambda: checkpoint.define("w", 1, "f4"), run.list_checkpoints):

@@ -297,7 +297,7 @@ def test_child_inherits_filled_outputs_and_no_held_lock(run: epochstore.Run) -> 
 
 
 def test_dead_attempt_is_deleted_by_id(run: epochstore.Run) -> None:
-    run_script(run, "run.begin_checkpoint(0).define('v', 1, 'f8'); os._exit(0)")
+    run_script(run, "import pickle; pickle.dumps(run.begin_checkpoint(0).define('v', 1, 'f8')); os._exit(0)")
     attempt_id = run.list_checkpoints()[0].id
     attempt_object = run.open_object(2**127 - 2**65 + attempt_id)
     assert attempt_object.list_keys().value

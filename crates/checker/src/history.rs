@@ -170,7 +170,7 @@ pub enum Promise {
     P4,
     /// Wrong bytes are never returned.
     P5,
-    /// No client waits for another.
+    /// No client waits for another, except for its job's ranks in a wait or a beginning during a shared commit.
     P6,
     /// A write is applied entirely or not at all, and at most once.
     I4,

@@ -5,6 +5,7 @@
 
 mod base;
 mod job_identity;
+mod options;
 
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{RunMarker, SnapshotKind};
@@ -12,6 +13,7 @@ use epochstore_protocol::{RunMarker, SnapshotKind};
 pub use self::base::CheckpointBase;
 pub(crate) use self::job_identity::JobIdentity;
 use self::job_identity::JobKind;
+pub use self::options::BeginOptions;
 use crate::attempt_record::{
     ArrayRemoval, AttemptRecord, AttemptStatus, create_record, load_attempt_records, remove_attempt,
 };
@@ -31,9 +33,9 @@ impl Run {
     /// Begins a checkpoint. Call it in one process, and give the others [`CheckpointWriter::export_handle`].
     ///
     /// The first call on a [`Run`] takes the container over: unfinished attempts of earlier jobs are reclaimed, and
-    /// their writes fail with [`Error::Fenced`]. A step may repeat. Incremental variables continue from `base`.
-    pub async fn begin_checkpoint(&self, step: i64, base: impl Into<CheckpointBase>) -> Result<CheckpointWriter> {
-        self.begin_attempt(step, base.into(), JobKind::Application).await
+    /// their writes fail with [`Error::Fenced`]. A step may repeat. Incremental variables continue from the base in `options`.
+    pub async fn begin_checkpoint(&self, step: i64, options: impl Into<BeginOptions>) -> Result<CheckpointWriter> {
+        self.begin_attempt(step, options.into().apply_environment()?, JobKind::Application).await
     }
 
     /// Like [`Self::begin_checkpoint`], for a tool that adds one checkpoint to a run. Its incremental variables inherit no
@@ -42,10 +44,11 @@ impl Run {
     /// A job that computes between two checkpoints cannot be told from one that has ended. So without `may_take_over`,
     /// this fails with [`Error::ConditionFailed`] if the run's last job is another one, and not a finished import.
     pub async fn begin_import(&self, step: i64, may_take_over: bool) -> Result<CheckpointWriter> {
-        self.begin_attempt(step, CheckpointBase::Position, JobKind::Import { may_take_over }).await
+        self.begin_attempt(step, BeginOptions::default(), JobKind::Import { may_take_over }).await
     }
 
-    async fn begin_attempt(&self, step: i64, base: CheckpointBase, kind: JobKind) -> Result<CheckpointWriter> {
+    async fn begin_attempt(&self, step: i64, options: BeginOptions, kind: JobKind) -> Result<CheckpointWriter> {
+        let BeginOptions { base, all_ranks_define } = options;
         let lifecycle = self.get_lifecycle();
         let _begin_guard = lifecycle.start_beginning().await;
         // A checkpoint's snapshot would keep what this attempt writes before it, even if this attempt never commits.
@@ -78,6 +81,7 @@ impl Run {
             restored_version,
             cold_start_branch: self.get_container().get_pool().get_session().get_cold_start_branch(),
             map_version: self.get_container().get_pool().get_session().get_placement().get_map().version,
+            all_ranks_define,
             is_shared: false.into(),
             writer_count: 1.into(),
             inherited_arrays: ArraySources::new(),
@@ -116,7 +120,7 @@ impl Run {
                 .await
                 .map_err(Error::mark_possibly_applied)?;
         if !plan.shares_history {
-            let bases = self.inherit_variables(&object, &mut ownership, base, kind).await;
+            let bases = self.inherit_variables(&object, &mut ownership, base, kind, has_arrays).await;
             required_checkpoints.extend(bases.map_err(Error::mark_possibly_applied)?);
             ownership.history.lock().add_predecessors(&plan.open_serials);
         }

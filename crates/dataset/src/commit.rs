@@ -26,6 +26,7 @@ use crate::lifecycle::{LifecycleGuard, PromotionOutcome};
 use crate::names::AttemptId;
 use crate::readability::verify_readable;
 use crate::record::open_run_object;
+use crate::shared_commit::store_result;
 use crate::variable_reader::Storage;
 use crate::write::{CloseSet, WriterTable, merge_records, sort_flush_records};
 use crate::{CheckpointInfo, CheckpointReader, Run, VariableReader};
@@ -49,6 +50,8 @@ pub(crate) struct Ownership {
     pub(crate) cold_start_branch: Option<u64>,
     /// That of the pool map at the beginning.
     pub(crate) map_version: MapVersion,
+    /// See [`BeginOptions::all_ranks_define`](crate::BeginOptions::all_ranks_define).
+    pub(crate) all_ranks_define: bool,
     /// Whether the handle was exported.
     pub(crate) is_shared: AtomicBool,
     /// The least count of writers that must close, this process included, or [`UNKNOWN_WRITER_COUNT`].
@@ -74,10 +77,12 @@ impl Ownership {
         }
     }
 
-    /// Commits after `flush` and `block_exits`. A failure aborts the attempt.
+    /// Commits after `flush` and `block_exits`. A failure aborts the attempt. If `is_awaited` by other writers, it stores
+    /// the result for them.
     pub(crate) async fn commit_attempt(
         &self,
         mut guard: CommitGuard,
+        is_awaited: bool,
         flush: impl Future<Output = Result<()>>,
         block_exits: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
@@ -87,13 +92,16 @@ impl Ownership {
         };
         guard.running.record_result(result.as_ref().err().cloned());
         // An abort is safe even if the checkpoint was recorded after all, since it leaves checkpoints as they are.
-        let cleanup_result = match &result {
-            Ok(_) => self.finish_commit().await,
-            Err(_) => {
-                let revocation = self.run.remove_marker(RunMarker::Candidate, self.attempt);
-                run_cleanup(&result, revocation.and_then(|()| self.abort_attempt())).await
+        let cleanup = async {
+            if is_awaited && let Err(error) = store_result(self.run.get_container(), self.attempt, &result).await {
+                tracing::warn!(step = self.attempt.step, %error, "storing the result of a commit failed");
             }
+            if result.is_ok() {
+                return self.finish_commit().await;
+            }
+            self.run.remove_marker(RunMarker::Candidate, self.attempt).and_then(|()| self.abort_attempt()).await
         };
+        let cleanup_result = run_cleanup(&result, Box::pin(cleanup)).await;
         // This does not change the commit's result. The next attempt repeats it.
         if let Err(error) = cleanup_result {
             tracing::warn!(step = self.attempt.step, %error, "cleaning up after a commit failed");
@@ -165,9 +173,7 @@ impl Ownership {
     async fn explain_failure(&self, error: Error) -> Result<CheckpointInfo> {
         if let Error::ConditionFailed(_) | Error::Corrupt(_) | Error::NotFound(_) | Error::EpochReclaimed { .. } = error
         {
-            self.run.verify_no_takeover(self.attempt.serial).await?;
-            self.verify_intact().await?;
-            self.verify_no_accepted_loss()?;
+            self.verify_open().await?;
         }
         Err(error)
     }
@@ -208,6 +214,13 @@ impl Ownership {
             "step {} cannot commit: a loss was accepted since the attempt began",
             self.attempt.step
         )))
+    }
+
+    /// Fails if a takeover, a rollback, a deletion or an accepted loss has ended the attempt.
+    pub(crate) async fn verify_open(&self) -> Result<()> {
+        self.run.verify_no_takeover(self.attempt.serial).await?;
+        self.verify_intact().await?;
+        self.verify_no_accepted_loss()
     }
 
     async fn verify_intact(&self) -> Result<()> {

@@ -138,7 +138,7 @@ impl FreedUnits {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FlushRecord {
     pub(crate) stream: StreamLocation,
-    /// SHA-256 of the stored schema, so that the commit reads each distinct one once.
+    /// Half of the SHA-256 of the stored variables, then of the attributes, so that the commit reads equal ones once.
     pub(crate) schema_digest: [u8; 32],
     /// Whether the process that began the attempt wrote the stream.
     pub(crate) is_from_owner: bool,

@@ -45,13 +45,14 @@ mod reader;
 mod record;
 mod retention;
 mod run;
+mod shared_commit;
 mod strings;
 mod variable_reader;
 mod variable_writer;
 mod write;
 mod writer;
 
-pub use attempt::CheckpointBase;
+pub use attempt::{BeginOptions, CheckpointBase};
 pub use attributes::{ATTRIBUTE_BYTES_MAX, Attribute, AttributeValue};
 pub use background::{
     renew_exit_handler, report_background_commits, report_commits_at_exit, set_exit_hook, wait_for_background_commits,

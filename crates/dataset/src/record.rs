@@ -49,10 +49,22 @@ pub(crate) async fn read_records<T: DeserializeOwned>(
     prefix: impl AsRef<[u8]>,
     position: &ReadPosition,
 ) -> Result<Vec<(Bytes, Versioned<T>)>> {
+    read_selected_records(object, dkey, prefix, position, |_| true).await
+}
+
+/// Like [`read_records`], for the akeys that satisfy `is_selected`.
+pub(crate) async fn read_selected_records<T: DeserializeOwned>(
+    object: &Object,
+    dkey: impl AsRef<[u8]>,
+    prefix: impl AsRef<[u8]>,
+    position: &ReadPosition,
+    is_selected: impl Fn(&Bytes) -> bool,
+) -> Result<Vec<(Bytes, Versioned<T>)>> {
     let range = KeyRange { prefix: Bytes::copy_from_slice(prefix.as_ref()), after: None, limit: usize::MAX };
     let (dkey, mut restart_count) = (dkey.as_ref(), 0);
     let (page, values) = loop {
-        let page = object.list_akeys(dkey, &range, position).await?;
+        let mut page = object.list_akeys(dkey, &range, position).await?;
+        page.keys.retain(&is_selected);
         let keys: Vec<_> = page.keys.iter().map(|akey| (dkey, akey)).collect();
         match object.get_many(&keys, &ReadPosition::Epoch(page.epoch)).await {
             Err(error) if position.allows_restart(&error, restart_count) => restart_count += 1,

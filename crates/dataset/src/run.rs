@@ -150,7 +150,7 @@ impl Run {
         }
     }
 
-    async fn add_size(&self, info: CheckpointInfo) -> Result<CheckpointInfo> {
+    pub(crate) async fn add_size(&self, info: CheckpointInfo) -> Result<CheckpointInfo> {
         let Some(snapshot) = info.snapshot.clone() else { return Ok(info) };
         let attempt = AttemptId { serial: info.id, step: info.step };
         match CheckpointReader::new(self.get_container(), attempt, snapshot).load_size_bytes().await {

@@ -22,6 +22,7 @@ use crate::geometry::DecompositionCache;
 use crate::incremental::{IncrementalAccess, acquire_arrays, create_recorded_array};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
+use crate::shared_commit::BackgroundClose;
 use crate::write::{AttachOptions, BlobLog, Declarations, Output};
 use crate::{Attribute, CheckpointInfo, VariableDefinition, VariableWriter};
 
@@ -52,11 +53,15 @@ pub(crate) struct SharedWriter {
     ownership: Option<Ownership>,
     /// The commit, once it has started. An abort holds the lock, so the two never overlap.
     commit: tokio::sync::Mutex<Option<PendingCommit>>,
+    /// Ends a shared commit's wait for the other writers.
+    on_abort: tokio::sync::Notify,
+    /// Set once an attached handle has started a shared commit.
+    background_close: OnceLock<BackgroundClose>,
 }
 
 type IncrementalArray = (Arc<VariableDefinition>, Array);
 /// The result of a commit that runs as a task of its own, so that a cancelled caller cannot leave it half done.
-type PendingCommit = Shared<BoxFuture<'static, Result<CheckpointInfo>>>;
+pub(crate) type PendingCommit = Shared<BoxFuture<'static, Result<CheckpointInfo>>>;
 
 /// What another process needs to write to an attempt. It contains no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +70,8 @@ pub struct WriterHandle {
     pub(crate) attempt: AttemptId,
     pub(crate) incremental_access: IncrementalAccess,
     pub(crate) options: AttachOptions,
+    /// The encoded definitions that were not published at the export.
+    pub(crate) definitions: Vec<u8>,
 }
 
 impl WriterHandle {
@@ -82,8 +89,10 @@ impl WriterHandle {
 impl CheckpointWriter {
     /// Joins the attempt that another process began, without any request.
     pub fn attach(pool: &Pool, handle: WriterHandle) -> Result<Self> {
-        let WriterHandle { container, attempt, incremental_access, options } = handle;
-        Ok(Self::new(&pool.attach_container(container)?, attempt, incremental_access, Some(options), None))
+        let WriterHandle { container, attempt, incremental_access, options, definitions } = handle;
+        let writer = Self::new(&pool.attach_container(container)?, attempt, incremental_access, Some(options), None);
+        writer.shared.declarations.import_definitions(&definitions)?;
+        Ok(writer)
     }
 
     /// Returns the handle of the process that began the attempt.
@@ -101,9 +110,11 @@ impl CheckpointWriter {
         // No reader sees an attempt before its commit, and only a flush orders the puts of different ranks.
         let object = open_attempt_object(&container.with_fence_token(attempt.serial).with_idempotent_writes(), attempt);
         let output = Output::new(object, attempt.step, attach_options);
+        let all_ranks_define = ownership.as_ref().is_some_and(|ownership| ownership.all_ranks_define)
+            || attach_options.is_some_and(|options| options.all_ranks_define);
         let shared = SharedWriter {
             attempt,
-            declarations: Declarations::new(output.clone()),
+            declarations: Declarations::new(output.clone(), all_ranks_define),
             output,
             decompositions: DecompositionCache::default(),
             blobs: Mutex::default(),
@@ -113,12 +124,14 @@ impl CheckpointWriter {
             attach_options: attach_options.map(OnceLock::from).unwrap_or_default(),
             ownership,
             commit: tokio::sync::Mutex::default(),
+            on_abort: tokio::sync::Notify::new(),
+            background_close: OnceLock::new(),
         };
         Self { shared: Arc::new(shared), _commit_waiter: None }
     }
 
     /// Returns the handle for [`Self::attach`]. Without [`Self::set_writer_count`], the attempt must then write every element
-    /// of its variables, and every variable of the latest checkpoint.
+    /// of its variables, and every variable of the latest checkpoint. It sends no request, and carries the definitions so far.
     pub fn export_handle(&self) -> WriterHandle {
         let handle = self.prepare_handle();
         if let Some(ownership) = &self.shared.ownership {
@@ -127,15 +140,28 @@ impl CheckpointWriter {
                 ownership.writer_count.store(UNKNOWN_WRITER_COUNT, Ordering::SeqCst);
             }
         }
-        handle
+        WriterHandle { definitions: self.shared.declarations.export_definitions(), ..handle }
     }
 
-    /// Returns the handle in advance, for a binding. That must call [`Self::export_handle`] before anything can attach.
+    /// Like [`Self::export_handle`], but stores the definitions so far in the pool, so that the handle has a bounded size.
+    pub async fn publish_handle(&self) -> Result<WriterHandle> {
+        let handle = self.export_handle();
+        self.shared.declarations.publish_definitions().await?;
+        Ok(WriterHandle { definitions: Vec::new(), ..handle })
+    }
+
+    /// Returns the handle in advance, for a binding. That must call [`Self::publish_handle`] before anything can attach.
     #[doc(hidden)]
     pub fn prepare_handle(&self) -> WriterHandle {
         let SharedWriter { attempt, incremental_access, .. } = *self.shared;
         let options = *self.shared.attach_options.get_or_init(|| self.build_attach_options(false));
-        WriterHandle { container: self.get_container().export_handle(), attempt, incremental_access, options }
+        WriterHandle {
+            container: self.get_container().export_handle(),
+            attempt,
+            incremental_access,
+            options,
+            definitions: Vec::new(),
+        }
     }
 
     /// Makes the commit fail unless at least `writer_count` writers have closed, also those without any put. This handle
@@ -216,7 +242,7 @@ impl CheckpointWriter {
             Some((name, definition)) => self.build_variable(name, definition).await,
             None => Err(Error::NotFound(format!(
                 "variable {name:?} is not defined in the attempt at step {}, the rank that defined it has not flushed, or \
-                 that attempt has ended",
+                 that attempt has ended; with all_ranks_define, each rank must define it",
                 self.get_step()
             ))),
         }
@@ -256,7 +282,10 @@ impl CheckpointWriter {
     /// calls [`Self::close`] before the commit.
     pub async fn flush(&self) -> Result<()> {
         self.shared.decompositions.clear();
-        self.shared.output.flush().await
+        match self.shared.background_close.get() {
+            Some(close) => close.wait_for_close().await,
+            None => self.shared.output.flush().await,
+        }
     }
 
     /// Flushes, then makes the checkpoint complete, atomically over all ranks and variables. Only the process that began
@@ -267,22 +296,67 @@ impl CheckpointWriter {
     /// failure, after a rollback, and if a variable without a fill value has unwritten elements although the latest checkpoint
     /// that has it wrote it completely. See also [`Self::export_handle`]. Any failure aborts the attempt.
     pub async fn commit(&self) -> Result<CheckpointInfo> {
-        let result = self.spawn_commit().await?.await;
-        self.get_ownership("commit")?.run.shared.job_id.mark_reported(self.shared.attempt.serial);
+        let result = self.spawn_commit(false).await?.await;
+        self.mark_reported();
         result
+    }
+
+    /// Ends this writer's part of a commit that completes in the background, once all writers of [`Self::set_writer_count`]
+    /// have called this or [`Self::close_permanently`]. It waits for nothing. `failure` fails the commit with that reason.
+    ///
+    /// On every handle, [`Self::test_commit`] then tells whether the commit has ended, and [`Self::commit`] returns its
+    /// result. A missing writer leaves it pending until [`Self::abort`]. The job's next beginning waits while it is.
+    pub async fn start_shared_commit(&self, failure: Option<&str>) -> Result<()> {
+        self.start_shared_commit_as(Some(draw_random_id()?), failure).await
+    }
+
+    /// Like [`Self::start_shared_commit`], with the `writer_id` of [`Self::close_as`].
+    pub async fn start_shared_commit_as(&self, writer_id: Option<u64>, failure: Option<&str>) -> Result<()> {
+        let SharedWriter { output, attempt, attach_options, ownership, background_close, .. } = &*self.shared;
+        if !attach_options.get().is_some_and(|options| options.has_writer_count) {
+            return Err(Error::InvalidArgument(format!(
+                "a shared commit of step {} needs a writer count; set it before the export",
+                self.get_step()
+            )));
+        }
+        let Some(ownership) = ownership else {
+            self.shared.decompositions.clear();
+            background_close
+                .get_or_init(|| BackgroundClose::start(output.clone(), *attempt, writer_id, failure.map(String::from)));
+            return Ok(());
+        };
+        // The export may follow.
+        ownership.is_shared.fetch_or(ownership.writer_count.load(Ordering::SeqCst) > 1, Ordering::SeqCst);
+        if let Some(reason) = failure.filter(|_| output.check_open().is_ok()) {
+            output.record_failure(reason);
+        }
+        self.spawn_commit(true).await.map(drop)
+    }
+
+    /// Returns whether a started commit has ended, after waiting up to `timeout` for that. A timeout aborts nothing.
+    pub async fn test_commit(&self, timeout: Duration) -> Result<bool> {
+        let test = async {
+            let commit = self.find_commit().await.ok_or_else(|| {
+                Error::InvalidArgument(format!("this handle has not started the commit of step {}", self.get_step()))
+            })?;
+            let _ = commit.await;
+            Ok(true)
+        };
+        let result =
+            if timeout.is_zero() { test.now_or_never() } else { tokio::time::timeout(timeout, test).await.ok() };
+        result.unwrap_or(Ok(false))
     }
 
     /// Starts [`Self::commit`] in the background. Call that later for the result. The next attempt may begin at once.
     /// A failure that no caller has received is returned by the next call on the [`Run`](crate::Run), or printed at exit,
     /// where the status 0 becomes 1.
     pub async fn start_commit(&self) -> Result<()> {
-        self.spawn_commit().await.map(drop)
+        self.spawn_commit(false).await.map(drop)
     }
 
     /// Waits until a started commit has ended, without receiving its result.
     pub async fn wait_for_commit(&self) {
-        let commit = self.shared.commit.lock().await.clone();
-        if let Some(commit) = commit {
+        if let Some(commit) = self.find_commit().await {
             let _ = commit.await;
         }
     }
@@ -317,14 +391,17 @@ impl CheckpointWriter {
     }
 
     /// Ends the attempt, which stays listed as incomplete, and reclaims its data. It waits for a commit in progress,
-    /// and does nothing if that succeeded.
+    /// and does nothing if that succeeded. A shared commit that still waits for its writers fails.
     pub async fn abort(&self) -> Result<()> {
         let ownership = self.require_ownership("abort").await?;
         let commit = self.shared.commit.lock().await;
-        if let Some(commit) = commit.clone()
-            && commit.await.is_ok()
-        {
-            return Ok(());
+        if let Some(commit) = commit.clone() {
+            self.shared.on_abort.notify_one();
+            match commit.await {
+                Ok(_) => return Ok(()),
+                Err(error) if error == self.build_abort_error() => self.mark_reported(),
+                Err(_) => {}
+            }
         }
         self.shared.output.close();
         // Zero-copy buffers must be released, whatever becomes of their writes. The two run together, so that they share
@@ -355,10 +432,48 @@ impl CheckpointWriter {
     /// of the writer count, and `None` is no writer. A closed handle may write again, and must then be closed again.
     pub async fn close_as(&self, writer_id: Option<u64>) -> Result<()> {
         self.shared.decompositions.clear();
-        self.shared.output.flush_and_close(writer_id).await
+        match self.shared.background_close.get() {
+            Some(close) => close.wait_for_close().await,
+            None => self.shared.output.flush_and_close(writer_id).await,
+        }
     }
 
-    async fn spawn_commit(&self) -> Result<PendingCommit> {
+    async fn find_commit(&self) -> Option<PendingCommit> {
+        match self.shared.background_close.get() {
+            Some(close) => Some(close.watch_result()),
+            None => self.shared.commit.lock().await.clone(),
+        }
+    }
+
+    /// Records that a caller has received the result of the commit.
+    fn mark_reported(&self) {
+        let SharedWriter { ownership, background_close, attempt, .. } = &*self.shared;
+        ownership.iter().for_each(|ownership| ownership.run.shared.job_id.mark_reported(attempt.serial));
+        background_close.get().into_iter().for_each(BackgroundClose::mark_reported);
+    }
+
+    fn build_abort_error(&self) -> Error {
+        Error::ConditionFailed(format!(
+            "step {} cannot commit: it was aborted before all writers had closed",
+            self.get_step()
+        ))
+    }
+
+    /// Flushes, and waits until the other writers have closed or the attempt is aborted.
+    async fn wait_for_writers(&self, ownership: &Ownership) -> Result<()> {
+        self.flush().await?;
+        tokio::select! {
+            biased;
+            result = Box::pin(ownership.wait_for_writers()) => result,
+            () = self.shared.on_abort.notified() => Err(self.build_abort_error()),
+        }
+    }
+
+    /// If `is_shared`, the commit first waits for the other writers.
+    async fn spawn_commit(&self, is_shared: bool) -> Result<PendingCommit> {
+        if let Some(close) = self.shared.background_close.get() {
+            return Ok(close.watch_result());
+        }
         let ownership = self.require_ownership("commit").await?;
         let mut commit = self.shared.commit.lock().await;
         if let Some(commit) = &*commit {
@@ -366,14 +481,15 @@ impl CheckpointWriter {
         }
         let output = &self.shared.output;
         output.check_open()?;
-        output.close();
+        output.close_for_commit();
         let commit_guard = ownership.announce_commit();
         let (writer, step) = (self.clone_for_task(), self.get_step());
         let task = tokio::spawn(async move {
-            writer
-                .get_ownership("commit")?
-                .commit_attempt(commit_guard, writer.flush(), writer.shared.output.wait_for_blocks())
-                .await
+            let ownership = writer.get_ownership("commit")?;
+            let flush =
+                async { if is_shared { writer.wait_for_writers(ownership).await } else { writer.flush().await } };
+            let is_awaited = is_shared && ownership.is_shared.load(Ordering::SeqCst);
+            ownership.commit_attempt(commit_guard, is_awaited, flush, writer.shared.output.wait_for_blocks()).await
         });
         let report_stop =
             move |error| Err(Error::OutcomeUnknown(format!("the commit of step {step} stopped: {error}")));
@@ -387,7 +503,12 @@ impl CheckpointWriter {
 
     fn build_attach_options(&self, has_writer_count: bool) -> AttachOptions {
         let overlapping = self.shared.ownership.as_ref().filter(|ownership| ownership.access.has_predecessor());
-        AttachOptions { marker_epoch: overlapping.map(|ownership| ownership.creation_epoch), has_writer_count }
+        let all_ranks_define = self.shared.ownership.as_ref().is_some_and(|ownership| ownership.all_ranks_define);
+        AttachOptions {
+            marker_epoch: overlapping.map(|ownership| ownership.creation_epoch),
+            has_writer_count,
+            all_ranks_define,
+        }
     }
 
     fn get_container(&self) -> &Container {

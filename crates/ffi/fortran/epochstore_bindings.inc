@@ -25,6 +25,7 @@ module epochstore_constants
   integer(c_int), parameter :: EPOCHSTORE_ERROR_FORKED = 14
   integer(c_int), parameter :: EPOCHSTORE_ERROR_INTERNAL = 15
   integer(c_int), parameter :: EPOCHSTORE_ERROR_VERSION_MISMATCH = 16
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_TIMED_OUT = 17
 
   character(*), parameter :: EPOCHSTORE_BOOL = 'bool'
   character(*), parameter :: EPOCHSTORE_INT8 = 'int8'
@@ -44,6 +45,7 @@ module epochstore_bindings
   implicit none
 
   integer(c_int), parameter :: EPOCHSTORE_CREATE = 1
+  integer(c_int), parameter :: EPOCHSTORE_ALL_RANKS_DEFINE = 1
   integer(c_int), parameter :: EPOCHSTORE_LATEST = 0
   integer(c_int), parameter :: EPOCHSTORE_BY_STEP = 1
   integer(c_int), parameter :: EPOCHSTORE_BY_ID = 2
@@ -175,6 +177,15 @@ module epochstore_bindings
       integer(c_int64_t), intent(out) :: checkpoint
     end function
 
+    integer(c_int) function c_begin_checkpoint_with_flags(run, step, base, flags, checkpoint) &
+        bind(c, name='epochstore_begin_checkpoint_with_flags')
+      import
+      integer(c_int64_t), value :: run, step
+      type(selector_t), intent(in) :: base
+      integer(c_int), value :: flags
+      integer(c_int64_t), intent(out) :: checkpoint
+    end function
+
     integer(c_int) function c_open_checkpoint(run, selector, checkpoint) bind(c, name='epochstore_open_checkpoint')
       import
       integer(c_int64_t), value :: run
@@ -224,6 +235,24 @@ module epochstore_bindings
     integer(c_int) function c_start_commit(checkpoint) bind(c, name='epochstore_start_commit')
       import
       integer(c_int64_t), value :: checkpoint
+    end function
+
+    integer(c_int) function c_start_shared_commit(checkpoint, status) bind(c, name='epochstore_start_shared_commit')
+      import
+      integer(c_int64_t), value :: checkpoint
+      integer(c_int), value :: status
+    end function
+
+    integer(c_int) function c_test_commit(checkpoint, is_done) bind(c, name='epochstore_test_commit')
+      import
+      integer(c_int64_t), value :: checkpoint
+      integer(c_int), intent(out) :: is_done
+    end function
+
+    integer(c_int) function c_wait_for_commit(checkpoint, timeout_seconds) bind(c, name='epochstore_wait_for_commit')
+      import
+      integer(c_int64_t), value :: checkpoint
+      real(c_double), value :: timeout_seconds
     end function
 
     integer(c_int) function c_abort(checkpoint) bind(c, name='epochstore_abort')

@@ -9,7 +9,8 @@ module epochstore_checkpoints
   public :: epochstore_delete_checkpoint, epochstore_begin_checkpoint, epochstore_open_checkpoint, epochstore_get_step
   public :: epochstore_export_checkpoint, epochstore_attach_checkpoint, epochstore_flush, epochstore_commit
   public :: epochstore_start_commit, epochstore_abort, epochstore_wait_for_gets, epochstore_close
-  public :: epochstore_set_writer_count
+  public :: epochstore_set_writer_count, epochstore_start_shared_commit, epochstore_test_commit
+  public :: epochstore_wait_for_commit
 
   type, public :: epochstore_checkpoint_entry
     integer(c_int64_t) :: id, step
@@ -88,15 +89,16 @@ contains
     end if
   end subroutine
 
-  subroutine epochstore_begin_checkpoint(run, step, checkpoint, base_step, base_id, status, no_base)
+  subroutine epochstore_begin_checkpoint(run, step, checkpoint, base_step, base_id, status, no_base, all_ranks_define)
     integer(epochstore_handle), intent(in) :: run
     class(*), intent(in) :: step
     integer(epochstore_handle), intent(out) :: checkpoint
     class(*), intent(in), optional :: base_step, base_id
     integer, intent(out), optional :: status
-    logical, intent(in), optional :: no_base
-    call report_status(c_begin_checkpoint(run, convert_integer(step), make_base(base_step, base_id, no_base), &
-                                          checkpoint), status)
+    logical, intent(in), optional :: no_base, all_ranks_define
+    call report_status(c_begin_checkpoint_with_flags(run, convert_integer(step), &
+                                                     make_base(base_step, base_id, no_base), &
+                                                     make_begin_flags(all_ranks_define), checkpoint), status)
   end subroutine
 
   subroutine epochstore_set_writer_count(checkpoint, writer_count, status)
@@ -163,6 +165,33 @@ contains
     integer(epochstore_handle), intent(in) :: checkpoint
     integer, intent(out), optional :: status
     call report_status(c_start_commit(checkpoint), status)
+  end subroutine
+
+  ! `put_status` is the result of this writer's defines and puts: any error fails the commit.
+  subroutine epochstore_start_shared_commit(checkpoint, put_status, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(in), optional :: put_status
+    integer, intent(out), optional :: status
+    integer(c_int) :: code
+    code = EPOCHSTORE_OK
+    if (present(put_status)) code = int(put_status, c_int)
+    call report_status(c_start_shared_commit(checkpoint, code), status)
+  end subroutine
+
+  subroutine epochstore_test_commit(checkpoint, is_done, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    logical, intent(out) :: is_done
+    integer, intent(out), optional :: status
+    integer(c_int) :: flag
+    call report_status(c_test_commit(checkpoint, flag), status)
+    is_done = flag /= 0
+  end subroutine
+
+  subroutine epochstore_wait_for_commit(checkpoint, timeout_seconds, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    class(*), intent(in), optional :: timeout_seconds
+    integer, intent(out), optional :: status
+    call report_status(c_wait_for_commit(checkpoint, convert_timeout(timeout_seconds)), status)
   end subroutine
 
   subroutine epochstore_abort(checkpoint, status)

@@ -263,4 +263,25 @@ contains
     end do
   end subroutine
 
+  integer(c_int) function make_begin_flags(all_ranks_define) result(flags)
+    logical, intent(in), optional :: all_ranks_define
+    flags = 0
+    if (present(all_ranks_define)) flags = merge(EPOCHSTORE_ALL_RANKS_DEFINE, 0_c_int, all_ranks_define)
+  end function
+
+  ! An absent timeout becomes a negative one, which sets none.
+  real(c_double) function convert_timeout(timeout_seconds) result(seconds)
+    class(*), intent(in), optional :: timeout_seconds
+    seconds = -1
+    if (.not. present(timeout_seconds)) return
+    select type (timeout_seconds)
+    type is (real(c_float))
+      seconds = real(timeout_seconds, c_double)
+    type is (real(c_double))
+      seconds = timeout_seconds
+    class default
+      seconds = real(convert_integer(timeout_seconds), c_double)
+    end select
+  end function
+
 end module

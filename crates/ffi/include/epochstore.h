@@ -99,6 +99,13 @@
 // A buffer of this size holds any exported handle.
 #define EPOCHSTORE_EXPORT_BYTES_MAX 2048
 
+// The commit was still pending at the end of a wait, and continues.
+#define EPOCHSTORE_ERROR_TIMED_OUT 17
+
+// A flag of epochstore_begin_checkpoint_with_flags(): every rank defines the variables that it puts, and repeats their
+// `_FillValue`. No define then waits for a write. The environment variable EPOCHSTORE_ALL_RANKS_DEFINE=1 also sets it.
+#define EPOCHSTORE_ALL_RANKS_DEFINE 1
+
 // A flag of puts: the library need not copy the buffer, which must stay allocated and unchanged until the next
 // epochstore_flush(), epochstore_commit(), epochstore_abort() or epochstore_close() of the checkpoint has returned,
 // with or without an error.
@@ -257,6 +264,13 @@ int epochstore_begin_checkpoint(epochstore_handle run,
                                 const struct epochstore_selector *base,
                                 epochstore_handle *checkpoint);
 
+// Like epochstore_begin_checkpoint(). `flags` is 0 or EPOCHSTORE_ALL_RANKS_DEFINE.
+int epochstore_begin_checkpoint_with_flags(epochstore_handle run,
+                                           int64_t step,
+                                           const struct epochstore_selector *base,
+                                           int flags,
+                                           epochstore_handle *checkpoint);
+
 // Makes the commit fail unless at least `writer_count` handles, this one included, have closed, also those
 // without any put. The process that began the checkpoint calls it once, before epochstore_export_checkpoint().
 int epochstore_set_writer_count(epochstore_handle checkpoint, int64_t writer_count);
@@ -293,6 +307,22 @@ int epochstore_commit(epochstore_handle checkpoint);
 // checkpoint may begin meanwhile, and a normal exit waits for the commit. A failure that neither call has returned is
 // returned by the next call on the run, or else printed on stderr at exit, where the status 0 becomes 1.
 int epochstore_start_commit(epochstore_handle checkpoint);
+
+// Ends this writer's part of a commit that completes in the background, once all writers of
+// epochstore_set_writer_count() have called this or closed their handles. It waits for nothing. `status` is the result
+// of this writer's defines and puts: any error fails the commit, with this thread's last message.
+//
+// A missing writer leaves the commit pending, and the job's next beginning waits while it is. On an attached handle,
+// epochstore_flush(), epochstore_close() and the exit wait only for that handle's data.
+int epochstore_start_shared_commit(epochstore_handle checkpoint, int status);
+
+// Stores in `is_done` whether the commit that this handle has started has ended, and then returns its result, which
+// is the same for all writers. It waits for nothing.
+int epochstore_test_commit(epochstore_handle checkpoint, int *is_done);
+
+// Returns the result of the commit that this handle has started, or EPOCHSTORE_ERROR_TIMED_OUT if it is still pending
+// after `timeout_seconds`. That aborts nothing. A negative value sets no timeout.
+int epochstore_wait_for_commit(epochstore_handle checkpoint, double timeout_seconds);
 
 // Ends an attempt that this process began. It stays listed as incomplete, and its data is reclaimed. It does nothing
 // after a successful commit. On an attached handle, it makes the commit fail.

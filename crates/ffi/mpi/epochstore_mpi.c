@@ -73,10 +73,16 @@ static int share_checkpoint(MPI_Comm comm, epochstore_handle run, epochstore_han
 
 int epochstore_mpi_begin_checkpoint(MPI_Comm comm, epochstore_handle run, int64_t step, const epochstore_selector *base,
                                     epochstore_handle *checkpoint) {
+    return epochstore_mpi_begin_checkpoint_with_flags(comm, run, step, base, 0, checkpoint);
+}
+
+int epochstore_mpi_begin_checkpoint_with_flags(MPI_Comm comm, epochstore_handle run, int64_t step,
+                                               const epochstore_selector *base, int flags,
+                                               epochstore_handle *checkpoint) {
     epochstore_handle opened = 0;
     int rank_count, status = check_mpi(MPI_Comm_size(comm, &rank_count));
     if (get_rank(comm) == ROOT_RANK && status == EPOCHSTORE_OK) {
-        status = epochstore_begin_checkpoint(run, step, base, &opened);
+        status = epochstore_begin_checkpoint_with_flags(run, step, base, flags, &opened);
         if (status == EPOCHSTORE_OK) status = epochstore_set_writer_count(opened, rank_count);
     }
     return share_checkpoint(comm, run, opened, status, checkpoint);
@@ -93,6 +99,8 @@ int epochstore_mpi_commit(MPI_Comm comm, epochstore_handle checkpoint, int statu
     if (status == EPOCHSTORE_OK && get_rank(comm) == ROOT_RANK) {
         status = epochstore_flush(checkpoint);
     } else if (status == EPOCHSTORE_OK) {
+        // No put follows this flush, which therefore needs no ticket. Without a writer count, the close draws one.
+        epochstore_start_shared_commit(checkpoint, EPOCHSTORE_OK);
         // Unlike a flush, a close tells the commit that this rank has finished its puts.
         status = epochstore_close(checkpoint);
         checkpoint = 0;
@@ -109,6 +117,38 @@ int epochstore_mpi_commit(MPI_Comm comm, epochstore_handle checkpoint, int statu
     return EPOCHSTORE_OK;
 }
 
+int epochstore_mpi_start_commit(MPI_Comm comm, epochstore_handle checkpoint, int status) {
+    (void)comm;
+    return epochstore_start_shared_commit(checkpoint, status);
+}
+
+int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int *is_done) {
+    int status = epochstore_mpi_wait_for_commit(comm, checkpoint, 0);
+    if (!is_done) return epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "is_done is NULL");
+    *is_done = checkpoint && !*checkpoint;
+    return status == EPOCHSTORE_ERROR_TIMED_OUT ? EPOCHSTORE_OK : status;
+}
+
+int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint, double timeout_seconds) {
+    struct {
+        int status;
+        char message[MESSAGE_BYTES_MAX];
+    } result = {EPOCHSTORE_OK, ""};
+    if (!checkpoint) return epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "checkpoint is NULL");
+    if (get_rank(comm) == ROOT_RANK && *checkpoint) {
+        result.status = epochstore_wait_for_commit(*checkpoint, timeout_seconds);
+        snprintf(result.message, sizeof result.message, "%s", epochstore_get_error_message());
+    }
+    int mpi_status = check_mpi(MPI_Bcast(&result, sizeof result, MPI_BYTE, ROOT_RANK, comm));
+    if (mpi_status != EPOCHSTORE_OK) return mpi_status;
+    if (result.status != EPOCHSTORE_ERROR_TIMED_OUT) {
+        // The outcome is decided, so the result of closing changes nothing.
+        epochstore_close(*checkpoint);
+        *checkpoint = 0;
+    }
+    return result.status == EPOCHSTORE_OK ? EPOCHSTORE_OK : epochstore_set_error(result.status, result.message);
+}
+
 int epochstore_mpi_close(MPI_Comm comm, epochstore_handle checkpoint) {
     int is_root = get_rank(comm) == ROOT_RANK;
     int status = epochstore_mpi_share_status(comm, is_root ? EPOCHSTORE_OK : epochstore_close(checkpoint));
@@ -123,8 +163,20 @@ int epochstore_mpi_fortran_share_status(int comm, int status) {
 }
 
 int epochstore_mpi_fortran_begin_checkpoint(int comm, epochstore_handle run, int64_t step,
-                                            const epochstore_selector *base, epochstore_handle *checkpoint) {
-    return epochstore_mpi_begin_checkpoint(MPI_Comm_f2c(comm), run, step, base, checkpoint);
+                                            const epochstore_selector *base, int flags, epochstore_handle *checkpoint) {
+    return epochstore_mpi_begin_checkpoint_with_flags(MPI_Comm_f2c(comm), run, step, base, flags, checkpoint);
+}
+
+int epochstore_mpi_fortran_start_commit(int comm, epochstore_handle checkpoint, int status) {
+    return epochstore_mpi_start_commit(MPI_Comm_f2c(comm), checkpoint, status);
+}
+
+int epochstore_mpi_fortran_test_commit(int comm, epochstore_handle *checkpoint, int *is_done) {
+    return epochstore_mpi_test_commit(MPI_Comm_f2c(comm), checkpoint, is_done);
+}
+
+int epochstore_mpi_fortran_wait_for_commit(int comm, epochstore_handle *checkpoint, double timeout_seconds) {
+    return epochstore_mpi_wait_for_commit(MPI_Comm_f2c(comm), checkpoint, timeout_seconds);
 }
 
 int epochstore_mpi_fortran_commit(int comm, epochstore_handle checkpoint, int status) {

@@ -21,9 +21,27 @@ int epochstore_mpi_share_status(MPI_Comm comm, int status);
 int epochstore_mpi_begin_checkpoint(MPI_Comm comm, epochstore_handle run, int64_t step, const epochstore_selector *base,
                                     epochstore_handle *checkpoint);
 
+// Like epochstore_mpi_begin_checkpoint(), with rank 0's `flags` of epochstore_begin_checkpoint_with_flags().
+int epochstore_mpi_begin_checkpoint_with_flags(MPI_Comm comm, epochstore_handle run, int64_t step,
+                                               const epochstore_selector *base, int flags,
+                                               epochstore_handle *checkpoint);
+
 // Flushes on every rank, commits if all succeeded and aborts otherwise, and closes the handles. `status` is the result
 // of this rank's defines and puts: any error aborts the checkpoint.
 int epochstore_mpi_commit(MPI_Comm comm, epochstore_handle checkpoint, int status);
+
+// Like epochstore_mpi_commit(), but returns at once, and the commit completes without a further call once all ranks have
+// called this. It sends no MPI message, so it returns only this rank's invalid arguments. The next checkpoint's
+// beginning waits while the commit is pending.
+int epochstore_mpi_start_commit(MPI_Comm comm, epochstore_handle checkpoint, int status);
+
+// Stores in `is_done` whether the commit has ended, with one broadcast. If so, it returns the commit's result, closes
+// the handle and sets `*checkpoint` to 0. The handle 0 is done, and has succeeded.
+int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int *is_done);
+
+// Like epochstore_mpi_test_commit(), but waits for the end. After rank 0's `timeout_seconds`, unless that is negative,
+// it returns EPOCHSTORE_ERROR_TIMED_OUT, and the commit stays pending. Rank 0 can end it with epochstore_abort().
+int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint, double timeout_seconds);
 
 // Like epochstore_open_checkpoint(). All ranks get the same checkpoint, even if another is committed meanwhile.
 int epochstore_mpi_open_checkpoint(MPI_Comm comm, epochstore_handle run, const epochstore_selector *selector,

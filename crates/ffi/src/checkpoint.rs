@@ -1,18 +1,25 @@
 //! Checkpoints: beginning, opening, sharing between processes, and ending.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
-use epochstore_dataset::{CheckpointReader, CheckpointWriter, ReaderHandle, WriterHandle};
+use epochstore_dataset::{BeginOptions, CheckpointReader, CheckpointWriter, ReaderHandle, WriterHandle};
 
-use crate::arguments::{read_slice, reset_output, store_export};
+use crate::arguments::{has_flag, read_slice, reset_output, store_export};
 use crate::handles::{Entry, Handle, Reader, get_entry, get_run, get_writer, insert_entry, reject_kind};
 use crate::run::{Selector, convert_base, convert_selector};
-use crate::status::{reject_argument, run_call};
+use crate::status::{EPOCHSTORE_OK, Failure, epochstore_get_error_message, reject_argument, run_call};
 
 /// A buffer of this size holds any exported handle.
 pub const EPOCHSTORE_EXPORT_BYTES_MAX: usize = 2048;
+
+/// The commit was still pending at the end of a wait, and continues.
+pub const EPOCHSTORE_ERROR_TIMED_OUT: c_int = 17;
+/// A flag of epochstore_begin_checkpoint_with_flags(): every rank defines the variables that it puts, and repeats their
+/// `_FillValue`. No define then waits for a write. The environment variable EPOCHSTORE_ALL_RANKS_DEFINE=1 also sets it.
+pub const EPOCHSTORE_ALL_RANKS_DEFINE: c_int = 1;
 
 /// The first byte of an exported handle.
 const WRITER_TAG: u8 = b'w';
@@ -28,10 +35,23 @@ pub extern "C" fn epochstore_begin_checkpoint(
     base: Option<&Selector>,
     checkpoint: Option<&mut MaybeUninit<Handle>>,
 ) -> c_int {
+    epochstore_begin_checkpoint_with_flags(run, step, base, 0, checkpoint)
+}
+
+/// Like epochstore_begin_checkpoint(). `flags` is 0 or EPOCHSTORE_ALL_RANKS_DEFINE.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_begin_checkpoint_with_flags(
+    run: Handle,
+    step: i64,
+    base: Option<&Selector>,
+    flags: c_int,
+    checkpoint: Option<&mut MaybeUninit<Handle>>,
+) -> c_int {
     run_call(|| {
         let (checkpoint, base) = (reset_output("checkpoint", checkpoint, 0)?, convert_base(base)?);
+        let options = BeginOptions { base, all_ranks_define: has_flag(flags, EPOCHSTORE_ALL_RANKS_DEFINE)? };
         *checkpoint =
-            insert_entry(Entry::Writer(get_run(run)?.open(async |run| run.begin_checkpoint(step, base).await)?));
+            insert_entry(Entry::Writer(get_run(run)?.open(async |run| run.begin_checkpoint(step, options).await)?));
         Ok(())
     })
 }
@@ -91,7 +111,7 @@ pub unsafe extern "C" fn epochstore_export_checkpoint(
     run_call(|| {
         let length = reset_output("length", length, 0)?;
         let bytes = match get_entry(checkpoint)? {
-            Entry::Writer(writer) => [vec![WRITER_TAG], writer.export_handle().encode()].concat(),
+            Entry::Writer(writer) => [vec![WRITER_TAG], writer.block_on(writer.publish_handle())?.encode()].concat(),
             Entry::Reader(reader) => [vec![READER_TAG], reader.checkpoint.export_handle().encode()].concat(),
             _ => return Err(reject_kind(checkpoint, "a checkpoint")),
         };
@@ -153,6 +173,60 @@ pub extern "C" fn epochstore_start_commit(checkpoint: Handle) -> c_int {
     run_call(|| {
         let writer = get_writer(checkpoint)?;
         Ok(writer.block_on(writer.start_commit())?)
+    })
+}
+
+/// Ends this writer's part of a commit that completes in the background, once all writers of
+/// epochstore_set_writer_count() have called this or closed their handles. It waits for nothing. `status` is the result
+/// of this writer's defines and puts: any error fails the commit, with this thread's last message.
+///
+/// A missing writer leaves the commit pending, and the job's next beginning waits while it is. On an attached handle,
+/// epochstore_flush(), epochstore_close() and the exit wait only for that handle's data.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_start_shared_commit(checkpoint: Handle, status: c_int) -> c_int {
+    // SAFETY: the message is valid until this thread's next call.
+    let message = unsafe { CStr::from_ptr(epochstore_get_error_message()) }.to_string_lossy();
+    let failure = (status != EPOCHSTORE_OK).then(|| format!("status={status}: {message}"));
+    run_call(|| {
+        let writer = get_writer(checkpoint)?;
+        Ok(writer.block_on(writer.start_shared_commit(failure.as_deref()))?)
+    })
+}
+
+/// Stores in `is_done` whether the commit that this handle has started has ended, and then returns its result, which
+/// is the same for all writers. It waits for nothing.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_test_commit(checkpoint: Handle, is_done: Option<&mut MaybeUninit<c_int>>) -> c_int {
+    run_call(|| {
+        let (is_done, writer) = (reset_output("is_done", is_done, 0)?, get_writer(checkpoint)?);
+        if writer.block_on(writer.test_commit(Duration::ZERO))? {
+            *is_done = 1;
+            writer.block_on(writer.commit())?;
+        }
+        Ok(())
+    })
+}
+
+/// Returns the result of the commit that this handle has started, or EPOCHSTORE_ERROR_TIMED_OUT if it is still pending
+/// after `timeout_seconds`. That aborts nothing. A negative value sets no timeout.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_wait_for_commit(checkpoint: Handle, timeout_seconds: f64) -> c_int {
+    run_call(|| {
+        let writer = get_writer(checkpoint)?;
+        if timeout_seconds.is_nan() {
+            return Err(reject_argument("timeout_seconds is NaN"));
+        }
+        if !writer
+            .block_on(writer.test_commit(Duration::try_from_secs_f64(timeout_seconds).unwrap_or(Duration::MAX)))?
+        {
+            let message = format!(
+                "the commit of step {} is still pending after timeout_seconds={timeout_seconds}: data is in flight, or a \
+                 writer has not started the commit; wait again, or abort it in the process that began it",
+                writer.get_step()
+            );
+            return Err(Failure { code: EPOCHSTORE_ERROR_TIMED_OUT, message });
+        }
+        Ok(writer.block_on(writer.commit()).map(drop)?)
     })
 }
 

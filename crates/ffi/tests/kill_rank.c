@@ -1,4 +1,4 @@
-// Preloaded into one rank, this kills it between its put and its close of the checkpoint at step KILL_STEP.
+// Preloaded into one rank, this kills it between its put and its start of the commit at step KILL_STEP.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -6,9 +6,9 @@
 #include <signal.h>
 #include <stdlib.h>
 
-int epochstore_close(epochstore_handle checkpoint) {
+int epochstore_start_shared_commit(epochstore_handle checkpoint, int status) {
     int64_t step;
     if (epochstore_get_step(checkpoint, &step) == EPOCHSTORE_OK && step == atoll(getenv("KILL_STEP"))) raise(SIGKILL);
-    int (*close_handle)(epochstore_handle) = dlsym(RTLD_NEXT, "epochstore_close");
-    return close_handle(checkpoint);
+    int (*start_commit)(epochstore_handle, int) = dlsym(RTLD_NEXT, "epochstore_start_shared_commit");
+    return start_commit(checkpoint, status);
 }

@@ -4,6 +4,47 @@
 
 #include "check.h"
 
+static void begin_and_put(MPI_Comm comm, epochstore_handle run, int32_t step, epochstore_handle *checkpoint) {
+    int rank, rank_count;
+    MPI_Comm_rank(comm, &rank);
+    MPI_Comm_size(comm, &rank_count);
+    epochstore_variable variable = {
+        .name = "step", .data_type = EPOCHSTORE_INT32, .dimension_count = 1, .shape = INDEXES(rank_count)};
+    epochstore_selection selection = {.dimension_count = 1, .start = INDEXES(rank), .count = INDEXES(1)};
+    CHECK_OK(epochstore_mpi_begin_checkpoint_with_flags(comm, run, step, NULL, EPOCHSTORE_ALL_RANKS_DEFINE, checkpoint));
+    CHECK_OK(epochstore_define(*checkpoint, &variable));
+    CHECK_OK(epochstore_put(*checkpoint, "step", &selection, EPOCHSTORE_INT32, &step, sizeof step, 0));
+}
+
+static void test_background_commits(MPI_Comm comm, int rank) {
+    epochstore_handle run, checkpoint, next_checkpoint;
+    int is_done;
+    CHECK_OK(epochstore_open_run(NULL, "mpi-background", EPOCHSTORE_CREATE, &run));
+
+    // The commit is pending until rank 2 starts it. The next beginning then waits for it.
+    begin_and_put(comm, run, 1, &checkpoint);
+    CHECK_ERROR(epochstore_test_commit(checkpoint, &is_done), INVALID_ARGUMENT, "has not started the commit");
+    if (rank != 2) CHECK_OK(epochstore_mpi_start_commit(comm, checkpoint, EPOCHSTORE_OK));
+    CHECK(!epochstore_mpi_test_commit(comm, &checkpoint, &is_done) && !is_done);
+    CHECK_ERROR(epochstore_mpi_wait_for_commit(comm, &checkpoint, 0.2), TIMED_OUT, "step 1 is still pending");
+    if (rank == 2) CHECK_OK(epochstore_mpi_start_commit(comm, checkpoint, EPOCHSTORE_OK));
+    begin_and_put(comm, run, 2, &next_checkpoint);
+    CHECK_OK(epochstore_wait_for_commit(checkpoint, -1));
+    CHECK(!epochstore_mpi_test_commit(comm, &checkpoint, &is_done) && is_done && !checkpoint);
+    CHECK_OK(epochstore_mpi_wait_for_commit(comm, &checkpoint, -1));
+
+    // The failure of rank 1 fails the commit, although rank 2 never starts it.
+    int status = rank == 1 ? epochstore_set_error(EPOCHSTORE_ERROR_IO, "the model diverged") : EPOCHSTORE_OK;
+    if (rank != 2) CHECK_OK(epochstore_mpi_start_commit(comm, next_checkpoint, status));
+    CHECK_ERROR(epochstore_mpi_wait_for_commit(comm, &next_checkpoint, -1), INCOMPLETE, "the model diverged");
+
+    int32_t value;
+    epochstore_selection selection = {.dimension_count = 1, .start = INDEXES(rank), .count = INDEXES(1)};
+    CHECK_OK(epochstore_mpi_open_checkpoint(comm, run, NULL, &checkpoint));
+    CHECK(!epochstore_get(checkpoint, "step", &selection, EPOCHSTORE_INT32, &value, sizeof value) && value == 1);
+    CHECK(!epochstore_mpi_close(comm, checkpoint) && !epochstore_close(run));
+}
+
 int main(int argc, char **argv) {
     int rank;
     MPI_Init(&argc, &argv);
@@ -62,5 +103,6 @@ int main(int argc, char **argv) {
     CHECK_OK(epochstore_get(checkpoint, "rank", NULL, EPOCHSTORE_INT32, values, sizeof values));
     CHECK(values[0] == 0 && values[1] == 1);
     CHECK(!epochstore_mpi_close(comm, checkpoint) && !epochstore_close(run));
+    test_background_commits(comm, rank);
     return MPI_Finalize();
 }

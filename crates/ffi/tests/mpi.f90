@@ -1,4 +1,4 @@
-! Tests the base arguments of the Fortran MPI helper on three ranks.
+! Tests the base arguments and the background commit of the Fortran MPI helper on three ranks.
 program mpi_bases
   use mpi
   use epochstore
@@ -6,6 +6,7 @@ program mpi_bases
   implicit none
   integer(epochstore_handle) :: run, checkpoint
   integer :: rank, status
+  logical :: is_done
 
   call MPI_Init(status)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, status)
@@ -27,6 +28,20 @@ program mpi_bases
   call epochstore_mpi_begin_checkpoint(MPI_COMM_WORLD, run, 2, checkpoint, base_step=1, no_base=.false.)
   call commit_element(3)
   call check_latest([1, 0, 3])
+
+  call epochstore_mpi_begin_checkpoint(MPI_COMM_WORLD, run, 3, checkpoint, all_ranks_define=.true.)
+  call epochstore_define(checkpoint, 'total', EPOCHSTORE_INT32, [3], incremental=.true.)
+  if (rank /= 1) call epochstore_mpi_start_commit(MPI_COMM_WORLD, checkpoint)
+  call epochstore_mpi_test_commit(MPI_COMM_WORLD, checkpoint, is_done)
+  call epochstore_mpi_wait_for_commit(MPI_COMM_WORLD, checkpoint, timeout_seconds=0.1, status=status)
+  if (is_done .or. status /= EPOCHSTORE_ERROR_TIMED_OUT) error stop 'the commit has not waited for rank 1'
+  if (rank == 1) call epochstore_put(checkpoint, 'total', [2], start=[2])
+  if (rank == 1) call epochstore_start_shared_commit(checkpoint)
+  call epochstore_wait_for_commit(checkpoint, timeout_seconds=600)
+  call epochstore_test_commit(checkpoint, is_done)
+  call epochstore_mpi_wait_for_commit(MPI_COMM_WORLD, checkpoint, status=status)
+  if (.not. is_done .or. checkpoint /= 0) error stop 'the commit has not ended'
+  call check_latest([1, 2, 3])
   call epochstore_close(run)
   call MPI_Finalize(status)
 

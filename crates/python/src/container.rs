@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use epochstore_client::{Container, Difference, Epoch, ObjectId};
-use epochstore_dataset::{CheckpointBase, Run};
+use epochstore_dataset::{BeginOptions, CheckpointBase, Run};
 use epochstore_protocol::{decode, encode};
 use pyo3::prelude::*;
 
@@ -63,10 +63,16 @@ impl NativeContainer {
     }
 
     /// Without `base`, the attempt has none.
-    fn begin_checkpoint(&self, py: Python<'_>, step: i64, base: Option<SelectorTuple>) -> PyResult<NativeWriter> {
+    fn begin_checkpoint(
+        &self,
+        py: Python<'_>,
+        step: i64,
+        base: Option<SelectorTuple>,
+        all_ranks_define: bool,
+    ) -> PyResult<NativeWriter> {
         let begin = async || {
             let base = base.map(import_selector).transpose()?.map_or(CheckpointBase::None, CheckpointBase::from);
-            self.0.begin_checkpoint(step, base).await
+            self.0.begin_checkpoint(step, BeginOptions { base, all_ranks_define }).await
         };
         block_on(py, begin).map(NativeWriter::new)
     }

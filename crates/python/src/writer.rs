@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_client::{Bytes, Result};
 use epochstore_dataset::{CheckpointWriter, VariableWriter};
@@ -63,8 +64,8 @@ impl NativeWriter {
         self.0.prepare_handle().encode()
     }
 
-    fn mark_exported(&self) {
-        self.0.export_handle();
+    fn publish_handle(&self, py: Python<'_>) -> PyResult<()> {
+        block_on(py, async || self.0.publish_handle().await).map(drop)
     }
 
     fn set_writer_count(&self, py: Python<'_>, writer_count: NonZeroU32) -> PyResult<()> {
@@ -134,13 +135,16 @@ impl NativeWriter {
         block_on(py, async || self.0.close_as(writer_id).await)
     }
 
-    fn start_commit(&self, py: Python<'_>) -> PyResult<NativeTask> {
-        let writer = CheckpointWriter::clone(&self.0);
-        block_on(py, async || writer.start_commit().await)?;
-        NativeTask::spawn(py, async move {
-            writer.wait_for_commit().await;
-            Ok(())
-        })
+    fn start_commit(&self, py: Python<'_>) -> PyResult<()> {
+        block_on(py, async || self.0.start_commit().await)
+    }
+
+    fn start_shared_commit(&self, py: Python<'_>, writer_id: Option<u64>) -> PyResult<()> {
+        block_on(py, async || self.0.start_shared_commit_as(writer_id, None).await)
+    }
+
+    fn test_commit(&self, py: Python<'_>, timeout: Duration) -> PyResult<bool> {
+        block_on(py, async || self.0.test_commit(timeout).await)
     }
 
     fn commit(&self, py: Python<'_>) -> PyResult<InfoTuple> {

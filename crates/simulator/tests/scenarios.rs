@@ -59,6 +59,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "fragment repaired in place",
     "late flush acknowledged",
     "late flush refused",
+    "shared commit",
     "latest read restarted above the horizon",
     "log extended from another survivor",
     "log fetched from another server",

@@ -11,6 +11,6 @@ suspended rank failed on its resumption.
 
 **Rejected.** Reading flushed schemas first still blocks on undefined names and on `_FillValue`.
 
-**Cost.** The owner waits for one small write per call that defines variables; lists take one in all.
+**Cost.** After the export, the owner waits for one small write per call that defines variables, [unless all ranks define](../../checkpoint-fixed-costs.md).
 
 **Tests.** Cases `paused_owner_blocks_variable_lookup` and `suspended_lookup_fails_after_resume`.

@@ -56,17 +56,19 @@ impl From<CheckpointSelector> for CheckpointBase {
 
 impl Run {
     /// Loads the history of an attempt's base. If no other attempt is open, it also restores the incremental arrays.
-    /// Returns the checkpoints that a repetition of the attempt may need as its base.
+    /// Returns the checkpoints that a repetition of the attempt may need as its base. `has_arrays` says whether the
+    /// beginning has found an incremental array.
     pub(super) async fn inherit_variables(
         &self,
         object: &Object,
         ownership: &mut Ownership,
         base: CheckpointBase,
         kind: JobKind,
+        has_arrays: bool,
     ) -> Result<Vec<AttemptId>> {
         let mut retry_count = 0;
         loop {
-            match self.try_inherit_variables(object, ownership, base, kind).await {
+            match self.try_inherit_variables(object, ownership, base, kind, has_arrays).await {
                 Err(Error::EpochReclaimed { .. } | Error::NotFound(_)) if retry_count < BASE_RETRY_COUNT_MAX => {
                     retry_count += 1
                 }
@@ -81,6 +83,7 @@ impl Run {
         ownership: &mut Ownership,
         base: CheckpointBase,
         kind: JobKind,
+        has_arrays: bool,
     ) -> Result<Vec<AttemptId>> {
         let (container, lifecycle, attempt) = (object.get_container(), self.get_lifecycle(), ownership.attempt);
         let (checkpoints, last_begin) = tokio::try_join!(
@@ -115,7 +118,9 @@ impl Run {
             let expected_contents = choice.unwrap_or(None).map(|base| (base, ownership.restored_version));
             let is_base_current =
                 lifecycle.update_state(Lifecycle::take_array_contents) == expected_contents && !is_rolled_back;
-            restore_arrays(container, &checkpoints, &sources, is_base_current).await?;
+            if has_arrays || !is_base_current || !sources.is_empty() {
+                restore_arrays(container, &checkpoints, &sources, is_base_current).await?;
+            }
             ownership.inherited_variables =
                 Box::pin(InheritedVariables::load_restored(container, &checkpoints, &sources)).await?;
             ownership.inherited_arrays = sources;

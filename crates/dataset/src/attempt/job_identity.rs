@@ -52,11 +52,16 @@ impl Run {
         };
         identity.is_import &= kind != JobKind::Application;
         // A condition fails only after another job's draw or a rollback, which the next read sees.
+        // The first condition assumes that neither has happened, which saves that read.
+        let mut assumed_epoch = last_begin.map(|(_, epoch)| epoch);
         let epoch = loop {
             let (value, fence) = (identity.encode_value(), self.get_lifecycle().read_state(Lifecycle::get_fence));
             let result = match (fence.zip(last_begin), kind) {
                 (Some((token, (_, own_epoch))), _) => {
-                    let stored_epoch = self.verify_no_takeover(token).await?;
+                    let stored_epoch = match assumed_epoch {
+                        Some(epoch) => Some(epoch),
+                        None => self.verify_no_takeover(token).await?,
+                    };
                     if stored_epoch != Some(own_epoch) {
                         // A rollback may have changed the incremental arrays.
                         self.get_lifecycle().update_state(Lifecycle::take_array_contents);
@@ -70,8 +75,10 @@ impl Run {
                 }
                 (None, _) => object.put(dkey, LAST_BEGIN_AKEY, value).await,
             };
+            let was_assumed = assumed_epoch.take().is_some();
             match result {
                 Err(Error::ConditionFailed(_)) => {}
+                Err(Error::Fenced { .. }) if was_assumed => {}
                 // A commit or an abort of this job has raised the fence past the token.
                 Err(Error::Fenced { .. }) if self.get_lifecycle().read_state(Lifecycle::get_fence) != fence => {}
                 result => break result?,

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochstore_client::{Error, Result, Stream};
 use epochstore_protocol::Backoff;
 
 use super::WriterTable;
+use super::output::build_failure_error;
 use crate::format::{CloseRecord, WriterState};
 
 /// How long a commit waits for the close of a writer that has flushed. A barrier between the flush and the close releases
@@ -55,6 +57,34 @@ impl PendingClose {
     }
 }
 
+/// Counts the writers that have closed permanently, while the attempt still accepts states.
+pub(crate) struct CloseWatcher {
+    writers: WriterTable,
+    /// A close never changes its writer, so each is read once.
+    known_akeys: foldhash::HashSet<Bytes>,
+    writer_ids: foldhash::HashSet<u64>,
+}
+
+impl CloseWatcher {
+    pub(crate) fn new(writers: WriterTable) -> Self {
+        Self { writers, known_akeys: Default::default(), writer_ids: Default::default() }
+    }
+
+    /// Returns the count of the attached writers that have closed permanently. Fails if one has reported a failure.
+    pub(crate) async fn count_closed_writers(&mut self, step: i64) -> Result<usize> {
+        let states = self.writers.load_closes(|akey| !self.known_akeys.contains(akey)).await?;
+        for (akey, state) in states {
+            match state {
+                WriterState::Failed(reason) => return Err(build_failure_error(step, &reason)),
+                WriterState::Closed(close) if close.is_permanent => self.writer_ids.extend(close.writer_id),
+                _ => {}
+            }
+            self.known_akeys.insert(akey);
+        }
+        Ok(self.writer_ids.len())
+    }
+}
+
 /// The closes of an attempt whose streams are final.
 pub(crate) struct CloseSet {
     /// The count of the streams of attached handles.
@@ -84,7 +114,8 @@ impl CloseSet {
             let delay = backoff.take_mean_delay();
             tokio::time::sleep(delay).await;
             wait_duration += delay;
-            self.closes = writers.load_closes().await?;
+            self.closes =
+                writers.load_closes(|_| true).await?.iter().filter_map(|(_, state)| state.find_close()).collect();
         }
         match self.describe_defect(writer_count) {
             Some(defect) => Err(Error::ConditionFailed(format!("step {step} cannot commit: {defect}"))),

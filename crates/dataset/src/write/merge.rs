@@ -5,29 +5,27 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_client::{Error, Object, ReadPosition, Result};
 use epochstore_protocol::{Threshold, define_threshold};
-use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 
 use super::output::build_failure_error;
 use super::pages::{PageStreams, write_streams};
 use super::reclamation::{find_overwritten_units, remove_units, should_search_overwrites};
 use super::replication::{choose_variables, read_variables};
+use super::schemas::{load_schemas, split_digest};
 use super::stream_set::{EarlierManifest, StreamSet};
 use crate::VariableDefinition;
 use crate::attributes::{AttributeSet, FILL_VALUE_ATTRIBUTE};
 use crate::format::{
-    FlushRecord, FreedUnits, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable,
-    SCHEMA_DKEY_PREFIX, Schema, StoredRegion, StreamEntry, WriterState, compress_record, compute_digest,
-    decompress_record,
+    FlushRecord, FreedUnits, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable, Schema,
+    StoredRegion, StreamEntry, WriterState, compress_record,
 };
 use crate::names::AttemptId;
-use crate::record::{encode_record, open_run_object, read_parts};
+use crate::record::{encode_record, open_run_object};
 
 /// A manifest has one copy per this many streams, since about as many ranks will read it at once.
 const STREAMS_PER_COPY: Threshold<usize> = define_threshold!(32, 1..=4);
 /// Beyond this many copies, each further one needs 32 times as many streams, because every copy lengthens the commit.
 const PROPORTIONAL_COPY_COUNT_MAX: usize = 64;
-const CONCURRENT_SCHEMA_COUNT: usize = 256;
 
 /// A manifest that is not stored yet.
 pub(crate) struct MergedAttempt {
@@ -71,26 +69,6 @@ pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<
     Ok(flushed)
 }
 
-/// Reads each distinct schema of `records` once, in their order.
-pub(super) async fn load_schemas(object: &Object, records: &[Arc<FlushRecord>]) -> Result<IndexMap<[u8; 32], Schema>> {
-    let distinct: IndexMap<_, _> = records.iter().map(|record| (record.schema_digest, record)).collect();
-    let loads = Vec::from_iter(distinct.into_values().map(|record| load_schema(object, record)));
-    stream::iter(loads).buffered(CONCURRENT_SCHEMA_COUNT).try_collect().await
-}
-
-async fn load_schema(object: &Object, record: &FlushRecord) -> Result<([u8; 32], Schema)> {
-    let FlushRecord { stream, schema_digest, .. } = *record;
-    let dkey = object.open_stream(stream.id).find_colocated_dkey(SCHEMA_DKEY_PREFIX);
-    let bytes = read_parts(object, &dkey, &schema_digest).await?;
-    if bytes.is_empty() {
-        return Err(Error::ConditionFailed("a rollback, a deletion or a newer job ended the attempt".into()));
-    }
-    if compute_digest(&bytes) != schema_digest {
-        return Err(Error::Corrupt(format!("the schema of {stream:?} does not match its digest")));
-    }
-    Ok((schema_digest, decompress_record(&bytes)?))
-}
-
 /// Fails with [`Error::AlreadyExists`] if two ranks gave one name different definitions or values.
 pub(crate) async fn merge_records(
     object: &Object,
@@ -99,7 +77,10 @@ pub(crate) async fn merge_records(
 ) -> Result<MergedAttempt> {
     let schemas = load_schemas(object, &flushed.records).await?;
     let mut streams = Vec::from_iter(flushed.records.iter().map(|record| {
-        (schemas.get_index_of(&record.schema_digest).expect("every record's schema was loaded") as u32, record.clone())
+        (
+            schemas.get_index_of(&split_digest(record)[0]).expect("every record's schema was loaded") as u32,
+            record.clone(),
+        )
     }));
     // Ranks with neighbouring elements then share a page of the stream table.
     streams.sort_by_cached_key(|(_, record)| StoredRegion::find_first_start(&record.footprints));

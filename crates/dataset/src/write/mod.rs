@@ -10,6 +10,7 @@
 //! | `writers` | the stored state of each stream |
 //! | `closes` | the evidence that the writers have finished |
 //! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
+//! | `schemas` | the stored definitions and attributes of each stream |
 //! | `array` | puts of incremental variables |
 //! | `summary` | the regions of a stream, for its flush record |
 //! | `merge`, `replication` | the commit's merge of all flush records |
@@ -30,6 +31,7 @@ mod publications;
 mod queue;
 mod reclamation;
 mod replication;
+mod schemas;
 mod stream_set;
 mod string_overwrites;
 mod summary;
@@ -39,7 +41,7 @@ mod units;
 mod writers;
 
 pub(crate) use array::ArrayWriter;
-pub(crate) use closes::CloseSet;
+pub(crate) use closes::{CloseSet, CloseWatcher};
 pub(crate) use declarations::Declarations;
 pub(crate) use deferred::build_index_shard;
 pub(crate) use merge::{merge_records, sort_flush_records};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use epochstore_client::{Epoch, Error, Object, Result, Stream};
+use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Stream};
 use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -17,13 +17,14 @@ use super::closes::{CLOSE_TIMEOUT, PendingClose};
 use super::overwrites::PieceLog;
 use super::queue::{FailureGuard, WriteQueue, create_queue};
 use super::reclamation::remove_units;
+use super::schemas::EncodedSchema;
 use super::summary::StreamSummary;
 use super::table::TableBuilder;
-use super::tickets::TicketLog;
+use super::tickets::{FINAL_TICKET, TicketLog};
 use super::units::{PutData, UnitWriter};
 use super::writers::StateWriter;
 use crate::VariableDefinition;
-use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
+use crate::format::{FlushRecord, Schema, StreamLocation, WriterState};
 use crate::geometry::{Strides, Target};
 
 /// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
@@ -44,6 +45,8 @@ pub(crate) struct Output {
     pub(super) queue: Arc<WriteQueue>,
     states: StateWriter,
     is_closed: AtomicBool,
+    /// Whether the commit has closed this output, so that the last stream needs no ticket.
+    is_committing: AtomicBool,
     /// Whether the attempt has a writer count, so that even a close without any earlier call must be recorded.
     has_writer_count: bool,
     /// The count of the blocks that have been entered and not left.
@@ -62,6 +65,8 @@ pub(crate) struct AttachOptions {
     /// See [`StateWriter::marker_epoch`].
     pub(crate) marker_epoch: Option<Epoch>,
     pub(crate) has_writer_count: bool,
+    /// See [`BeginOptions::all_ranks_define`](crate::BeginOptions::all_ranks_define).
+    pub(crate) all_ranks_define: bool,
 }
 
 pub(crate) struct OpenStream {
@@ -81,16 +86,17 @@ impl Output {
     /// `attach_options` is `None` in the process that began the attempt.
     pub(crate) fn new(object: Object, step: i64, attach_options: Option<AttachOptions>) -> Arc<Self> {
         let is_owner = attach_options.is_none();
-        let AttachOptions { marker_epoch, has_writer_count } = attach_options.unwrap_or_default();
+        let AttachOptions { marker_epoch, has_writer_count, .. } = attach_options.unwrap_or_default();
         let (is_closed, block_count, pending_close, stream) = Default::default();
         let copy_bytes_max = object.get_container().get_pool().get_session().get_options().put_buffer_bytes;
         Arc::new(Self {
-            states: StateWriter { object: object.clone(), marker_epoch },
+            states: StateWriter { object: object.clone(), marker_epoch, closing_stream: Arc::default() },
             object,
             step,
             is_owner,
             queue: create_queue(step, copy_bytes_max),
             is_closed,
+            is_committing: false.into(),
             has_writer_count,
             block_count,
             pending_close,
@@ -102,6 +108,22 @@ impl Output {
     /// Refuses calls from now on. Those in progress continue.
     pub(crate) fn close(&self) {
         self.is_closed.store(true, Ordering::SeqCst);
+    }
+
+    /// Like [`Self::close`], at the start of the commit.
+    pub(crate) fn close_for_commit(&self) {
+        self.close();
+        self.is_committing.store(true, Ordering::SeqCst);
+    }
+
+    /// Returns whether this handle's permanent close exists at `position`.
+    pub(crate) async fn has_permanent_close(&self, position: &ReadPosition) -> Result<bool> {
+        self.states.has_permanent_close(position).await
+    }
+
+    /// Fails every later call and flush with an error that quotes `reason`. It sends no request.
+    pub(crate) fn record_failure(&self, reason: &str) {
+        self.queue.record_failure(build_failure_error(self.step, reason));
     }
 
     pub(crate) fn check_open(&self) -> Result<()> {
@@ -203,7 +225,7 @@ impl Output {
     /// Fails every later call, and stores `reason` so that the commit fails too.
     pub(crate) async fn report_failure(&self, reason: &str) -> Result<()> {
         let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
-        self.queue.record_failure(build_failure_error(self.step, reason));
+        self.record_failure(reason);
         self.states.store_state(&self.allocate_stream()?, &WriterState::Failed(reason.into())).await
     }
 
@@ -220,7 +242,7 @@ impl Output {
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone());
         match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets, pieces: self.pieces.clone() }) {
-            Some(old_stream) => self.finish_stream(old_stream, false).await,
+            Some(old_stream) => self.finish_stream(old_stream, false, false).await,
             None => Ok(()),
         }
     }
@@ -228,7 +250,7 @@ impl Output {
     /// Queues the writes of a flush. The caller holds the lock from which it has taken `stream`.
     async fn queue_flush(&self, stream: Option<OpenStream>, is_closing: bool) -> Result<()> {
         if let Some(stream) = stream {
-            return self.finish_stream(stream, is_closing).await;
+            return self.finish_stream(stream, is_closing, self.is_committing.load(Ordering::SeqCst)).await;
         }
         let (close, last_stream) = self.pending_close.lock().take_record();
         let stream = last_stream.map_or_else(|| self.allocate_stream(), Ok)?;
@@ -264,9 +286,10 @@ impl Output {
         &self,
         OpenStream { mut units, table, tickets, .. }: OpenStream,
         is_closing: bool,
+        is_final: bool,
     ) -> Result<()> {
         self.queue.check_failure()?;
-        let schema = compress_record(table.get_schema());
+        let schema = EncodedSchema::new(table.get_schema());
         let (tickets, piece_count) = (tickets.finish(), table.get_piece_count() as u32);
         let last_ticket = tickets.last().copied();
         assert!(
@@ -283,6 +306,7 @@ impl Output {
         self.free_overwritten_units(1)?;
         let last_ticket = match last_ticket {
             Some((ticketed_count, ticket)) if ticketed_count == piece_count => ticket,
+            _ if is_final => FINAL_TICKET,
             _ => self.object.get_container().get_pool().draw_ticket().await?,
         };
         let record = FlushRecord {
@@ -293,7 +317,7 @@ impl Output {
                 last_ticket,
                 layout_digest: Some(layout_digest),
             },
-            schema_digest: compute_digest(&schema),
+            schema_digest: schema.get_digest(),
             is_from_owner: self.is_owner,
             legacy_flag: false,
             piece_count,

@@ -1,7 +1,8 @@
 //! The definitions of the process that began an attempt, for programs that define on one rank and put on others.
 //!
-//! Its defines are durable when they return, so a rank that needs one waits only for servers. In a large pool the
-//! definitions are then copied to several groups, which the others try first.
+//! Those before the first export are published once, at the export. Later defines are durable when they return, so a rank
+//! that needs one waits only for servers. In a large pool the definitions are then copied to several groups, which the
+//! others try first.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,26 +29,63 @@ const COPY_LOOKUP_DELAYS: [u64; 4] = [0, 40, 80, 160];
 pub(super) struct Publisher {
     output: Arc<Output>,
     state: Mutex<PublisherState>,
+    /// The akey of the next publication. It is locked until that has ended.
+    next_index: tokio::sync::Mutex<usize>,
 }
 
 #[derive(Default)]
 struct PublisherState {
-    /// The akey of a publication is its index.
     schemas: Vec<Schema>,
+    /// The count of the first `schemas`, which are durable.
+    published_count: usize,
+    is_exported: bool,
     has_copy_task: bool,
+}
+
+impl PublisherState {
+    fn merge_unpublished(&self) -> Schema {
+        let schemas = self.schemas[self.published_count..].iter();
+        Schema {
+            variables: schemas.clone().flat_map(|schema| schema.variables.clone()).collect(),
+            attributes: schemas.flat_map(|schema| schema.attributes.clone()).collect(),
+        }
+    }
 }
 
 impl Publisher {
     pub(super) fn new(output: Arc<Output>) -> Arc<Self> {
-        Arc::new(Self { output, state: Mutex::default() })
+        Arc::new(Self { output, state: Mutex::default(), next_index: Default::default() })
     }
 
-    /// The caller holds the output's lock, so publications do not overlap.
-    pub(super) async fn publish_schema(self: &Arc<Self>, schema: Schema) -> Result<()> {
-        let (object, index) = (&self.output.object, self.state.lock().schemas.len());
-        object.put(PUBLICATIONS_DKEY, &index.to_be_bytes(), encode_record(&schema)).await?;
+    /// Adds `schema`, and returns whether the caller must [`Self::publish_schemas`].
+    pub(super) fn add_schema(&self, schema: Schema) -> bool {
         let mut state = self.state.lock();
         state.schemas.push(schema);
+        state.is_exported
+    }
+
+    /// Makes every later define publish, and returns the definitions that are not published.
+    pub(super) fn mark_exported(&self) -> Schema {
+        let mut state = self.state.lock();
+        state.is_exported = true;
+        state.merge_unpublished()
+    }
+
+    /// Makes all added schemas durable.
+    pub(super) async fn publish_schemas(self: &Arc<Self>) -> Result<()> {
+        let (object, mut next_index) = (&self.output.object, self.next_index.lock().await);
+        let (schema, schema_count) = {
+            let state = self.state.lock();
+            (state.merge_unpublished(), state.schemas.len())
+        };
+        if schema.is_empty() {
+            return Ok(());
+        }
+        // A failed put may still be applied, so its akey is not used again.
+        *next_index += 1;
+        object.put(PUBLICATIONS_DKEY, &next_index.to_be_bytes(), encode_record(&schema)).await?;
+        let mut state = self.state.lock();
+        state.published_count = schema_count;
         if has_copies(object) && !std::mem::replace(&mut state.has_copy_task, true) {
             tokio::spawn(self.clone().store_copies());
         }
@@ -57,12 +95,12 @@ impl Publisher {
     /// A failure only delays other ranks.
     async fn store_copies(self: Arc<Self>) -> Result<()> {
         let copy = loop {
-            let earlier_count = self.state.lock().schemas.len();
+            let earlier_count = self.state.lock().published_count;
             tokio::time::sleep(COPY_IDLE_DURATION).await;
             let mut state = self.state.lock();
-            if state.schemas.len() == earlier_count {
+            if state.published_count == earlier_count {
                 state.has_copy_task = false;
-                break compress_record(&state.schemas);
+                break compress_record(&&state.schemas[..earlier_count]);
             }
         };
         self.output.check_open()?;

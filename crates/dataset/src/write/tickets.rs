@@ -3,6 +3,8 @@
 //! A piece gets a ticket that was requested after its put began and received before its flush returned, and where
 //! pieces overlap the higher ticket wins. A put that begins after another rank's flush therefore wins under any clock
 //! skew. Tickets are also drawn before the flush, so that unflushed puts are ordered roughly by time.
+//!
+//! No put must win over those that a commit flushes, so they get [`FINAL_TICKET`] without a request.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,6 +13,8 @@ use epochstore_client::Pool;
 use epochstore_protocol::{Backoff, Ticket};
 use parking_lot::Mutex;
 
+/// Above every ticket of the pool service.
+pub(super) const FINAL_TICKET: Ticket = Ticket { leadership: (u64::MAX, 0), sequence: 0 };
 /// The delay from a put to its ticket doubles from the minimum to the maximum while further puts follow.
 const DRAW_DELAY_MIN: Duration = Duration::from_millis(50);
 const DRAW_DELAY_MAX: Duration = Duration::from_secs(2);

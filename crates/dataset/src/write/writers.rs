@@ -1,17 +1,18 @@
 //! The states of an attempt's streams. Each is in the group of its stream's first unit, so no group hears from all ranks.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Stream};
 use futures::future::try_join_all;
 
-use crate::format::{
-    CloseRecord, FlushRecord, INDEX_DKEY_PREFIX, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object,
-};
-use crate::record::{encode_record, put_parts, read_records};
+use super::schemas::EncodedSchema;
+use crate::format::{CloseRecord, FlushRecord, INDEX_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object};
+use crate::record::{encode_record, read_records, read_selected_records};
 
 /// The akey of [`WriterState::Accepting`].
 const ACCEPTING_AKEY: &[u8] = b"accepting";
-/// The akey of a [`WriterState::Closed`] is this, followed by the name of a stream.
+/// The akey of a [`WriterState::Closed`] or a [`WriterState::Failed`] is this, followed by the name of a stream.
 const CLOSE_AKEY_PREFIX: &[u8] = b"close/";
 
 pub(crate) struct WriterTable {
@@ -26,6 +27,8 @@ pub(super) struct StateWriter {
     pub(super) object: Object,
     /// The epoch that [`WriterState::Accepting`] must have. `None` if the write fence suffices to refuse late states.
     pub(super) marker_epoch: Option<Epoch>,
+    /// The stream of the handle's permanent close, once that may have been stored.
+    pub(super) closing_stream: Arc<OnceLock<Stream>>,
 }
 
 impl StateWriter {
@@ -39,11 +42,12 @@ impl StateWriter {
         &self,
         stream: &Stream,
         record: FlushRecord,
-        schema: &[u8],
+        schema: &EncodedSchema,
         close: Option<CloseRecord>,
     ) -> Result<()> {
         let (object, mut batch) = (&self.object, self.object.get_container().begin_batch());
-        put_parts(&mut batch, object, &stream.find_colocated_dkey(SCHEMA_DKEY_PREFIX), &record.schema_digest, schema)?;
+        schema.add_puts(&mut batch, object, stream)?;
+        close.iter().for_each(|close| self.record_closing_stream(stream, close));
         let close = close.map(|close| CloseRecord { cold_start_branch: self.get_cold_start_branch(), ..close });
         if let Some(state) = close.map(WriterState::Closed) {
             let (dkey, akey) = build_state_key(stream, &state);
@@ -58,12 +62,26 @@ impl StateWriter {
 
     /// Stores `close`, and repeats that if the request has revealed a start of the whole pool.
     pub(super) async fn store_close(&self, stream: &Stream, mut close: CloseRecord) -> Result<()> {
+        self.record_closing_stream(stream, &close);
         loop {
             close.cold_start_branch = self.get_cold_start_branch();
             self.commit_close(stream, close).await?;
             if !self.is_outdated(&close) {
                 return Ok(());
             }
+        }
+    }
+
+    /// Returns whether the handle's permanent close exists at `position`.
+    pub(super) async fn has_permanent_close(&self, position: &ReadPosition) -> Result<bool> {
+        let Some(stream) = self.closing_stream.get() else { return Ok(false) };
+        let (dkey, akey) = build_state_key(stream, &WriterState::Closed(CloseRecord::default()));
+        Ok(self.object.get(&dkey, &akey, position).await?.value.is_some())
+    }
+
+    fn record_closing_stream(&self, stream: &Stream, close: &CloseRecord) {
+        if close.is_permanent {
+            self.closing_stream.get_or_init(|| stream.clone());
         }
     }
 
@@ -111,7 +129,7 @@ impl StateWriter {
 }
 
 fn build_state_key(stream: &Stream, state: &WriterState) -> (Bytes, Vec<u8>) {
-    let prefix = if let WriterState::Closed(_) = state { CLOSE_AKEY_PREFIX } else { b"" };
+    let prefix = if let WriterState::Closed(_) | WriterState::Failed(_) = state { CLOSE_AKEY_PREFIX } else { b"" };
     (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), [prefix, &stream.get_id().name.to_be_bytes()].concat())
 }
 
@@ -125,14 +143,13 @@ impl WriterTable {
         Ok(try_join_all(Vec::from_iter(loads)).await?.into_iter().flatten().collect())
     }
 
-    /// Reads the closes without the flush records.
-    pub(super) async fn load_closes(&self) -> Result<Vec<CloseRecord>> {
-        let loads = self
-            .dkeys
-            .iter()
-            .map(|dkey| read_records::<WriterState>(&self.object, dkey, CLOSE_AKEY_PREFIX, &ReadPosition::Latest));
-        let groups = try_join_all(Vec::from_iter(loads)).await?;
-        Ok(groups.into_iter().flatten().filter_map(|(_, state)| state.value.find_close()).collect())
+    /// Reads the closes and the reported failures whose akeys satisfy `is_selected`, without the flush records.
+    pub(super) async fn load_closes(&self, is_selected: impl Fn(&Bytes) -> bool) -> Result<Vec<(Bytes, WriterState)>> {
+        let (object, position, mut loads) = (&self.object, ReadPosition::Latest, Vec::new());
+        for dkey in &self.dkeys {
+            loads.push(read_selected_records(object, dkey, CLOSE_AKEY_PREFIX, &position, &is_selected));
+        }
+        Ok(try_join_all(loads).await?.into_iter().flatten().map(|(akey, state)| (akey, state.value)).collect())
     }
 
     /// Adds [`WriterState::Accepting`] in every group to `batch`, for an attempt that the write fence may be unable to

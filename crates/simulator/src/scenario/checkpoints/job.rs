@@ -3,6 +3,7 @@
 use std::cell::RefMut;
 use std::num::NonZeroU32;
 use std::rc::Rc;
+use std::time::Duration;
 
 use epochstore_client::{Error, Pool, Result, Selection};
 use epochstore_dataset::{CheckpointSelector, CheckpointWriter, DataType, MemoryLayout, Run, VariableDefinition};
@@ -57,7 +58,8 @@ impl Job {
         match result {
             Ok(is_finished) => {
                 let has_late_rank = is_finished && self.world.is_fault_phase.get() && self.world.draw_bool(0.5);
-                attempt.commit_with_late_rank(has_late_rank).await
+                let is_shared = is_finished && !has_late_rank && attempt.step % 2 == 1;
+                attempt.commit_with_late_rank(has_late_rank, is_shared).await
             }
             Err(error) => self.processes[0].run_operation(attempt.writers[0].abort()).await.and(Err(error)),
         }
@@ -129,7 +131,7 @@ impl OpenAttempt<'_> {
         Ok(true)
     }
 
-    async fn commit_with_late_rank(&self, has_late_rank: bool) -> Result<()> {
+    async fn commit_with_late_rank(&self, has_late_rank: bool, is_shared: bool) -> Result<()> {
         let world = &self.job.world;
         let commit = async {
             world.sleep_for(world.draw_duration(0..10) * world.draw_number(0..10)).await;
@@ -137,13 +139,16 @@ impl OpenAttempt<'_> {
                 self.get_record().obstacle = Some("it was committed after a newer job had taken over");
             }
             self.get_record().stage = Stage::Committing;
-            let result = self.job.processes[0].run_operation(self.writers[0].commit()).await;
+            let result = match is_shared {
+                true => self.run_shared_commit().await,
+                false => self.job.processes[0].run_operation(self.writers[0].commit()).await.map(drop),
+            };
             self.get_record().stage = match result {
-                Ok(_) => Stage::Committed,
+                Ok(()) => Stage::Committed,
                 Err(Error::OutcomeUnknown(_)) => Stage::Committing,
                 Err(_) => Stage::Failed,
             };
-            result.map(|_| world.count_event("checkpoint"))
+            result.map(|()| world.count_event("checkpoint"))
         };
         let write_late = async {
             if has_late_rank {
@@ -154,6 +159,31 @@ impl OpenAttempt<'_> {
             }
         };
         join(commit, write_late).await.0
+    }
+
+    /// Has all ranks start the commit and wait for it, and returns the result of the first, which aborts at its timeout.
+    async fn run_shared_commit(&self) -> Result<()> {
+        const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+        let Job { world, processes, .. } = self.job;
+        let results = join_all(self.writers.iter().zip(processes).map(|(writer, process)| {
+            process.run_operation(async {
+                writer.start_shared_commit(None).await?;
+                if !writer.test_commit(WAIT_TIMEOUT).await? {
+                    if writer.is_attached() {
+                        return Err(Error::OutcomeUnknown("the commit is pending".into()));
+                    }
+                    // The commit's result says whether the abort came in time.
+                    let _ = writer.abort().await;
+                }
+                writer.commit().await.map(drop)
+            })
+        }))
+        .await;
+        if !matches!(results[0], Ok(()) | Err(Error::OutcomeUnknown(_))) && results.contains(&Ok(())) {
+            world.report_violation(format!("checkpoint {}: the ranks got the results {results:?}", self.step));
+        }
+        world.count_event("shared commit");
+        results[0].clone()
     }
 
     /// Has `rank` put `block` of each variable in `names`.

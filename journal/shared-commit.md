@@ -1,0 +1,25 @@
+# A commit that completes while the model computes
+
+**Problem.** A put returned after its copy, but `epochstore_mpi_commit` blocked for the whole transfer, and `start_commit` needed all other ranks to have
+closed. A model had to guess when to commit, and a crash before then lost a checkpoint that was already stored.
+
+**Decision.** Each writer stores its [close record](close-records.md) in the background. The process that began the attempt polls those, and runs the
+ordinary commit once the writer count is reached. So the rules of a commit are unchanged, and a poll that errs can only start it too late, or make it fail.
+
+| question | choice | rejected |
+|---|---|---|
+| Who starts the commit? | The first process. It has the job's position and the attempt's history. | The last writer, which needs a counter that all ranks update. MPI from a background thread, which needs `MPI_THREAD_MULTIPLE`. |
+| Which closes count? | Permanent ones. | The end of a Python `with` block. A process pool's worker may have further tasks, and the commit would start without them. |
+| How often does it poll? | After a sixteenth of the time so far. A poll lists one prefix per group, and reads only new records. Failures share that prefix. | A fixed interval is either a large part of a small checkpoint, or a load on 512 groups during a long one. |
+| How does a rank learn the result? | With MPI, by a broadcast. Otherwise from a stored result, which it polls only once it asks. | The snapshot alone has no reason for a failure, and retention can delete it. It remains the fallback after the first process's death. |
+| Is the MPI test collective? | Yes, so all ranks take the same branch. | Local polls: 40,000 ranks would read one key, and see the end in different steps. |
+| A new call, or `start_commit`? | A new one. | Programs rely on `start_commit` to fail when a writer is missing. |
+
+**A race.** The commit can raise its fence as soon as the last close is stored, which can be before that rank has its reply. A repetition of the close is
+then refused with `Fenced`. So such a rank looks for its own close, in the latest state and then in the snapshot. That also tells it from a writer beyond
+the count, which must not be told that its data is in the checkpoint. This was found by reasoning, and no test forces it.
+
+**Limits.** A rank that cannot reach the pool repeats its failure report only while its process lives. The time for which a rank with 3 GB blocks, and the slowdown of
+a computation on the same core, were not measured.
+
+**Tests.** The case `shared_commit_under_faults`, the MPI tests in C and Fortran, and about half of the simulator's commits that have no late rank.
