@@ -143,7 +143,7 @@ impl Ownership {
         let closes = CloseSet::from_states(&states, self.find_cold_start());
         let writer_count = self.writer_count.load(Ordering::SeqCst);
         let stored = Box::pin(self.store_manifest(states)).await?;
-        let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
+        let (size_bytes, stored_bytes, manifest) = (Some(stored.0.size_bytes), stored.0.stored_bytes, stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
         // A rank may close only after the next attempt has begun.
         let lifecycle = self.run.get_lifecycle();
@@ -166,7 +166,7 @@ impl Ownership {
         let variables =
             manifest.variables.iter().map(|variable| (variable.name.clone(), variable.definition.is_incremental));
         lifecycle.update_state(|state| state.record_promotion(self.attempt, outcome, variables));
-        Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(promotion?)) })
+        Ok(CheckpointInfo { size_bytes, stored_bytes, ..CheckpointInfo::new(self.attempt, Some(promotion?)) })
     }
 
     /// Fails with the takeover, rollback or deletion of which `error` may be a consequence, or else with `error`.

@@ -4,6 +4,7 @@
 //! and a [`FlushRecord`]. The commit merges those records into a [`Manifest`], which leads a reader to the streams that
 //! it needs.
 
+mod blocks;
 mod directory;
 mod legacy;
 mod summary;
@@ -13,17 +14,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Container, Error, Object, ObjectId, Result, Stream, StreamId};
-use epochstore_protocol::{Ticket, decode, encode_into};
+use epochstore_client::{Container, Error, Object, ObjectId, Result, Stream, StreamId, UnitLengths};
+use epochstore_protocol::{Ticket, decode, encode, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+pub(crate) use self::blocks::*;
 pub(crate) use self::directory::*;
 pub(crate) use self::legacy::convert_legacy_table;
 pub(crate) use self::summary::*;
 pub(crate) use self::table::*;
 use crate::names::AttemptId;
+use crate::record::decode_record;
 use crate::{Attribute, VariableDefinition};
 
 /// The dkeys of [`WriterState`] values start with this. The akey is the stream's name.
@@ -56,17 +59,62 @@ impl Schema {
     }
 }
 
-/// Where a stream and its piece table are.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Where a stream and its piece table are. Addresses and lengths are logical: those before compression.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StreamLocation {
     pub(crate) id: StreamId,
     pub(crate) table_offset: u64,
     pub(crate) length: u64,
     /// The ticket of the pieces that the table has none for. It is drawn while the table is being written.
     pub(crate) last_ticket: Ticket,
+    pub(crate) format: StreamFormat,
+}
+
+/// What a stream has of the features of later formats. The first two variants have the encoding of an `Option`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum StreamFormat {
+    /// Disk format 3, whose tables have layout version 1.
+    Format3,
+    /// Disk formats 4 and 5, with [`StreamLocation::get_layout_digest`].
+    Format4(ShortDigest),
+    Format6(ShortDigest, Arc<StreamStorage>),
+}
+
+impl StreamLocation {
     /// Streams of one schema and one digest have pieces at the same addresses, whose patterns differ only by one
-    /// translation per variable. `None` for a table of layout version 1.
-    pub(crate) layout_digest: Option<ShortDigest>,
+    /// translation per variable.
+    pub(crate) fn get_layout_digest(&self) -> Option<ShortDigest> {
+        match self.format {
+            StreamFormat::Format3 => None,
+            StreamFormat::Format4(digest) | StreamFormat::Format6(digest, _) => Some(digest),
+        }
+    }
+
+    pub(crate) fn get_storage(&self) -> Option<&StreamStorage> {
+        if let StreamFormat::Format6(_, storage) = &self.format { Some(storage) } else { None }
+    }
+
+    pub(crate) fn get_block_index(&self) -> Option<&BlockIndex> {
+        self.get_storage()?.index.as_ref()
+    }
+
+    pub(crate) fn get_stored_length(&self) -> u64 {
+        self.get_storage().map_or(self.length, |storage| storage.stored_length)
+    }
+
+    pub(crate) fn get_unit_lengths(&self) -> UnitLengths {
+        self.get_storage().map(|storage| storage.unit_lengths).unwrap_or_default()
+    }
+
+    /// Returns the stored address of a logical one in the spill or the piece table. Those are raw, and need no index.
+    pub(crate) fn locate_metadata(&self, address: u64) -> u64 {
+        address.saturating_sub(self.get_storage().map_or(0, |storage| storage.saved_bytes))
+    }
+
+    /// Returns the stored address of the first index page.
+    pub(crate) fn locate_block_index(&self) -> u64 {
+        self.locate_metadata(self.length)
+    }
 }
 
 /// What the pool knows about a stream. [`Self::Open`] and [`Self::Failed`] make the commit fail.
@@ -112,7 +160,8 @@ pub(crate) struct CloseRecord {
     pub(crate) cold_start_branch: Option<u64>,
 }
 
-/// Consecutive units that were removed, because later pieces have all their elements.
+/// Consecutive logical units that read as zeros, because later pieces have all their elements. The stored units that lie
+/// within them were removed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FreedUnits {
     pub(crate) stream: StreamId,
@@ -160,6 +209,15 @@ pub(crate) struct ManifestHead {
     pub(crate) copy_count: u32,
     /// See [`CheckpointInfo::size_bytes`](crate::CheckpointInfo::size_bytes). A listing reads no manifest.
     pub(crate) size_bytes: u64,
+    /// See [`CheckpointInfo::stored_bytes`](crate::CheckpointInfo::stored_bytes). `None` in format 5 and earlier.
+    pub(crate) stored_bytes: Option<u64>,
+}
+
+impl ManifestHead {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        // Earlier formats end before `stored_bytes`.
+        decode_record(bytes).or_else(|_| decode_record(&[bytes, &encode(&None::<u64>)].concat()))
+    }
 }
 
 /// The variables of a checkpoint, and the first level of their directories.

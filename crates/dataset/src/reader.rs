@@ -1,5 +1,6 @@
 //! An open, complete checkpoint.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochstore_client::{Array, Container, ContainerHandle, Epoch, Error, Pool, ReadPosition, Result, Snapshot};
@@ -228,19 +229,33 @@ impl CheckpointReader {
             .collect())
     }
 
-    pub(crate) async fn load_size_bytes(&self) -> Result<u64> {
+    /// Returns the bytes that the ranks have stored of each variable, after compression and before parity. It reads the
+    /// end of every stream. Incremental variables are absent, and so are all of a checkpoint of release 0.5.0 or earlier.
+    pub async fn load_stored_sizes(&self) -> Result<BTreeMap<String, u64>> {
+        let has_sizes = self.load_head().await?.is_some_and(|head| head.stored_bytes.is_some());
+        let Some(streamed) = self.load_manifest().await?.filter(|_| has_sizes) else { return Ok(BTreeMap::new()) };
+        let sizes = streamed.index.manifest.variables.iter().zip(streamed.index.load_stored_sizes().await?);
+        let sizes = sizes.filter(|(variable, _)| !variable.definition.is_incremental);
+        Ok(sizes.map(|(variable, byte_count)| (variable.name.to_string(), byte_count)).collect())
+    }
+
+    /// Returns the size and the stored size of [`CheckpointInfo`](crate::CheckpointInfo).
+    pub(crate) async fn load_sizes(&self) -> Result<(u64, Option<u64>)> {
         if let Some(head) = self.load_head().await? {
-            return Ok(head.size_bytes);
+            return Ok((head.size_bytes, head.stored_bytes));
         }
         let variables = self.list_variables().await?;
-        Ok(variables.iter().map(|variable| variable.definition.compute_size_bytes()).fold(0, u64::saturating_add))
+        Ok((
+            variables.iter().map(|variable| variable.definition.compute_size_bytes()).fold(0, u64::saturating_add),
+            None,
+        ))
     }
 
     async fn load_head(&self) -> Result<Option<ManifestHead>> {
         let load = async {
             let (object, dkey) = (open_run_object(&self.container), self.attempt.format_values_dkey());
             let stored = object.get(dkey.as_bytes(), MANIFEST_AKEY, &self.get_position()).await?.value;
-            stored.map(|stored| decode_record(&stored.value)).transpose()
+            stored.map(|stored| ManifestHead::decode(&stored.value)).transpose()
         };
         self.shared.head.get_or_try_init(|| load).await.copied()
     }

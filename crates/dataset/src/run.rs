@@ -62,12 +62,15 @@ pub struct CheckpointInfo {
     /// The sum of [`VariableDefinition::compute_size_bytes`](crate::VariableDefinition::compute_size_bytes) over a
     /// complete checkpoint. Only its commit and [`Run::list_checkpoints_with_sizes`] return it.
     pub size_bytes: Option<u64>,
+    /// The bytes that its ranks have stored, after compression and before parity. Incremental variables and the texts of
+    /// strings do not count. `None` where `size_bytes` is, and for a checkpoint of release 0.5.0 or earlier.
+    pub stored_bytes: Option<u64>,
 }
 
 impl CheckpointInfo {
     pub(crate) fn new(attempt: AttemptId, snapshot: Option<Snapshot>) -> Self {
         let is_pinned = snapshot.as_ref().is_some_and(is_pin);
-        Self { id: attempt.serial, step: attempt.step, snapshot, is_pinned, size_bytes: None }
+        Self { id: attempt.serial, step: attempt.step, snapshot, is_pinned, size_bytes: None, stored_bytes: None }
     }
 
     /// Returns the pool time from the beginning of a complete checkpoint until its commit took the snapshot.
@@ -153,9 +156,13 @@ impl Run {
     pub(crate) async fn add_size(&self, info: CheckpointInfo) -> Result<CheckpointInfo> {
         let Some(snapshot) = info.snapshot.clone() else { return Ok(info) };
         let attempt = AttemptId { serial: info.id, step: info.step };
-        match CheckpointReader::new(self.get_container(), attempt, snapshot).load_size_bytes().await {
+        match CheckpointReader::new(self.get_container(), attempt, snapshot).load_sizes().await {
             Err(Error::EpochReclaimed { .. }) => Ok(info),
-            result => Ok(CheckpointInfo { size_bytes: Some(result?), ..info }),
+            result => result.map(|(size_bytes, stored_bytes)| CheckpointInfo {
+                size_bytes: Some(size_bytes),
+                stored_bytes,
+                ..info
+            }),
         }
     }
 

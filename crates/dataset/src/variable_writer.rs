@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochstore_client::{Array, Error, Result, Selection};
+use epochstore_protocol::Compression;
 
 use crate::geometry::{OwnedBoxList, Strides, Target};
 use crate::strings::{StringStore, validate_strings};
@@ -157,7 +158,10 @@ impl VariableWriter {
     ) -> Result<()> {
         let Some(writer) = self.get_array_writer() else {
             let target = Target::from_hyperslab(hyperslab);
-            return call.get_stream().append_piece((&self.name, &self.definition), &target, strides, data).await;
+            return call
+                .get_stream()
+                .append_piece((&self.name, &self.definition), &target, strides, data, self.choose_compression())
+                .await;
         };
         match data.1.filter(|_| hyperslab.is_dense()).zip(strides.find_contiguous_range(&hyperslab.count)) {
             Some((shared, range)) => {
@@ -174,7 +178,9 @@ impl VariableWriter {
         }
         let layouts = decomposition.list_layouts(self.definition.get_element_bytes());
         for (target, (_, strides)) in decomposition.get_targets().iter().zip(&layouts) {
-            call.get_stream().append_piece((&self.name, &self.definition), target, strides, data).await?;
+            call.get_stream()
+                .append_piece((&self.name, &self.definition), target, strides, data, self.choose_compression())
+                .await?;
         }
         Ok(())
     }
@@ -182,6 +188,11 @@ impl VariableWriter {
     async fn finish_put(&self, call: OutputCall, result: Result<()>) -> Result<()> {
         call.finish(result)?;
         if self.is_synchronous { self.checkpoint.shared.output.flush().await } else { Ok(()) }
+    }
+
+    fn choose_compression(&self) -> Compression {
+        let container = self.checkpoint.shared.output.object.get_container();
+        self.definition.compression.unwrap_or(container.get_options().compression)
     }
 
     fn get_array_writer(&self) -> Option<ArrayWriter<'_>> {

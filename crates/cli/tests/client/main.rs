@@ -5,6 +5,7 @@ mod checkpoint_model;
 mod clock_step;
 #[path = "../common/mod.rs"]
 pub mod common;
+mod compression;
 mod credentials;
 mod deferred_index;
 mod model;

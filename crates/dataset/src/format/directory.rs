@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::Stream;
+use epochstore_client::{Object, ReadPosition, Stream, StreamReader};
 use serde::{Deserialize, Serialize};
 
 use super::{Region, ShortDigest, StreamLocation};
@@ -116,9 +116,19 @@ impl PageContents {
 }
 
 impl StreamEntry {
-    /// See [`StreamLocation::layout_digest`].
+    /// See [`StreamLocation::get_layout_digest`].
     pub(crate) fn get_layout(&self) -> (Option<ShortDigest>, u32) {
-        (self.location.layout_digest, self.schema)
+        (self.location.get_layout_digest(), self.schema)
+    }
+
+    /// Returns a reader of the stored bytes.
+    pub(crate) fn open_reader(&self, object: &Object, position: &ReadPosition) -> StreamReader {
+        let reader =
+            object.open_stream(self.location.id).open_reader(self.location.get_stored_length(), position.clone());
+        // With an index, no read reaches the stored units of freed logical ones.
+        let removed_units =
+            if self.location.get_block_index().is_some() { Vec::new() } else { self.freed_units.clone() };
+        reader.with_unit_lengths(self.location.get_unit_lengths()).with_removed_units(removed_units)
     }
 
     /// Returns whether the last unit was freed, and so every piece is overwritten.

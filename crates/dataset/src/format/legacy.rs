@@ -74,7 +74,8 @@ pub(crate) fn convert_legacy_table(bytes: &[u8], definitions: &[&VariableDefinit
 impl From<PageEntries> for Arc<Leaf> {
     fn from(entries: PageEntries) -> Self {
         let convert_entry = |((id, table_offset, length, last_ticket), schema, _, region): (_, _, _, Region)| {
-            let location = super::StreamLocation { id, table_offset, length, last_ticket, layout_digest: None };
+            let location =
+                super::StreamLocation { id, table_offset, length, last_ticket, format: super::StreamFormat::Format3 };
             let (hull, fingerprint, element_count, is_box) = region;
             super::DirectoryEntry {
                 stream: StreamEntry { location, schema, freed_units: Vec::new() },

@@ -109,7 +109,7 @@ impl StoredList {
 }
 
 impl PieceTable {
-    /// Returns the stored form, and the [layout digest](super::StreamLocation::layout_digest). `definitions` are those
+    /// Returns the stored form, and the [layout digest](super::StreamLocation::get_layout_digest). `definitions` are those
     /// of the schema.
     pub(crate) fn encode(&self, definitions: &[&VariableDefinition]) -> (Vec<u8>, ShortDigest) {
         // For each variable, the addresses from its first to its last piece, and each piece's gap and pattern.

@@ -1,6 +1,7 @@
 //! Where the selected elements are in an application's buffer.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use epochstore_client::{Coordinates, Error, Result};
@@ -233,6 +234,36 @@ impl<'a> ByteCursor<'a> {
             (output, *self) = (rest, Self::from_parts(self.later));
         }
         self.copy_into(output);
+    }
+}
+
+/// Divides the concatenation of some buffers without a copy. Taking more than they have panics.
+pub(crate) struct PartQueue(VecDeque<Bytes>);
+
+impl PartQueue {
+    pub(crate) fn new(parts: Vec<Bytes>) -> Self {
+        Self(parts.into())
+    }
+
+    pub(crate) fn take_parts(&mut self, mut byte_count: usize) -> SmallVec<[Bytes; 2]> {
+        let mut parts = SmallVec::<[Bytes; 2]>::new();
+        while byte_count > 0 {
+            let part = self.0.front_mut().expect("the queue has all the bytes that are taken");
+            parts.push(part.split_to(byte_count.min(part.len())));
+            byte_count -= parts[parts.len() - 1].len();
+            self.0.pop_front_if(|part| part.is_empty());
+        }
+        parts
+    }
+
+    /// Copies the bytes if they are in several buffers.
+    pub(crate) fn take_contiguous(&mut self, byte_count: usize) -> Bytes {
+        let mut parts = self.take_parts(byte_count);
+        if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
+    }
+
+    pub(crate) fn take_rest(self) -> impl Iterator<Item = Bytes> {
+        self.0.into_iter()
     }
 }
 

@@ -7,6 +7,7 @@
 //! | target | the elements that a get asks for |
 //! | transfer | what a target needs from a piece of some pattern |
 
+mod blocks;
 mod box_tree;
 mod decomposition;
 mod fingerprint;
@@ -22,6 +23,7 @@ mod tests;
 mod transfer;
 mod union;
 
+pub(crate) use blocks::{Block, BlockGrid};
 pub(crate) use box_tree::{BoxArray, BoxTree, Intervals};
 pub use decomposition::{BoxList, Decomposition};
 pub(crate) use decomposition::{DecompositionCache, OwnedBoxList, Target};
@@ -32,7 +34,7 @@ pub(crate) use hyperslab::{
     PIECE_COUNT_MAX, SLAB_BYTES_MAX, Slab, convert_scalar_selection, count_chunks, do_boxes_overlap,
 };
 pub use memory::MemoryLayout;
-pub(crate) use memory::{ByteCursor, Strides};
+pub(crate) use memory::{ByteCursor, PartQueue, Strides};
 pub(crate) use pattern::{Pattern, coalesce_boxes};
 pub(crate) use samples::ElementSamples;
 pub(crate) use transfer::{Transfer, plan_transfers};

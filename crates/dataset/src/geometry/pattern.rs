@@ -71,6 +71,18 @@ impl Pattern {
         }
     }
 
+    /// Returns the element counts of a row and of a plane of the piece. Dimensions of length 1 do not count.
+    pub(crate) fn count_row_and_plane_elements(&self) -> [u64; 2] {
+        match self {
+            Self::Slab(slab) => {
+                let mut lengths = slab.count.iter().rev().filter(|&&length| length > 1);
+                let row_length = lengths.next().copied().unwrap_or(1);
+                [row_length, row_length * lengths.next().copied().unwrap_or(1)]
+            }
+            Self::Runs(list) => [list.get_element_count() / list.repeat_count, list.get_element_count()],
+        }
+    }
+
     /// Returns whether the pattern is all the elements of a box.
     pub(crate) fn is_box(&self) -> bool {
         matches!(self, Self::Slab(slab) if slab.is_dense())

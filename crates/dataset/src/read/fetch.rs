@@ -1,18 +1,17 @@
 //! Reads the bytes of planned steps from their streams, and moves them into the caller's buffer.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
-use epochstore_client::{Coordinates, Result, StreamReader};
+use epochstore_client::{Coordinates, Result};
 use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
 use futures::future::{BoxFuture, RemoteHandle};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 
+use super::blocks::gather_logical_spans;
 use super::buffer_limit::BufferLimit;
 use super::plan::{Planner, ReadPlan, Step};
-use crate::geometry::{ByteCursor, Strides};
+use crate::geometry::{ByteCursor, PartQueue, Strides};
 
 /// Steps are fetched in batches of up to this size.
 pub(super) const BATCH_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
@@ -150,19 +149,13 @@ pub(super) async fn fetch_steps(steps: &[&Step]) -> Result<Vec<StepData>> {
             _ => gathers.push((vec![index], std::mem::take(&mut spans))),
         }
     }
-    let reads = gathers.iter().map(|(members, spans)| (&steps[members[0]].table.reader, &spans[..]));
-    let results = StreamReader::gather_spans(&Vec::from_iter(reads)).await?;
+    let reads = gathers.iter().map(|(members, spans)| (&*steps[members[0]].table, &spans[..]));
+    let results = gather_logical_spans(&Vec::from_iter(reads)).await?;
     let mut data = vec![StepData::new(); steps.len()];
     for ((members, _), parts) in gathers.iter().zip(results) {
-        let mut parts = VecDeque::from(parts);
+        let mut parts = PartQueue::new(parts);
         for &index in members {
-            let mut missing_bytes = steps[index].transfer.get_fetched_bytes() as usize;
-            while missing_bytes > 0 {
-                let part = parts.front_mut().expect("a gather returns the bytes of all its spans");
-                data[index].push(part.split_to(missing_bytes.min(part.len())));
-                missing_bytes -= data[index][data[index].len() - 1].len();
-                parts.pop_front_if(|part| part.is_empty());
-            }
+            data[index] = parts.take_parts(steps[index].transfer.get_fetched_bytes() as usize);
         }
     }
     Ok(data)

@@ -1,6 +1,6 @@
 //! A checkpoint's manifest, with the caches of all that this process has derived from it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
 use epochstore_protocol::{Ticket, draw_random_id};
@@ -11,11 +11,14 @@ use super::directory::DirectoryReader;
 use super::plan::PlanCache;
 use super::table::{LoadedPiece, LoadedTable, PieceElements, TableCache};
 use crate::format::{
-    Manifest, ManifestHead, ManifestStream, ManifestVariable, StreamLocation, Tiling, decompress_manifest,
-    decompress_record, get_stored_item,
+    Manifest, ManifestHead, ManifestStream, ManifestVariable, StreamFormat, StreamLocation, Tiling,
+    decompress_manifest, decompress_record, get_stored_item,
 };
 use crate::geometry::{Pattern, Union, measure_union};
 use crate::{Attribute, Hyperslab};
+
+/// The size lists of this many streams are read at once.
+const SIZE_LIST_BATCH_COUNT: usize = 2048;
 
 pub(crate) struct CheckpointIndex {
     /// The attempt's object.
@@ -43,8 +46,12 @@ impl CheckpointIndex {
         index.directories.enable_shard_sharing();
         let (length, ticket) = (head.length, Ticket::default());
         // The copy has no piece table, and none of its pieces refers to one.
-        let location = StreamLocation { id, table_offset: length, length, last_ticket: ticket, layout_digest: None };
-        let (table, mut address) = (Arc::new(LoadedTable { id, reader, location, schema: 0 }), 0u64);
+        let location =
+            StreamLocation { id, table_offset: length, length, last_ticket: ticket, format: StreamFormat::Format3 };
+        let (table, mut address) = (
+            Arc::new(LoadedTable { id, reader, location, schema: 0, freed_units: Vec::new(), pages: Weak::new() }),
+            0u64,
+        );
         for &variable in &index.manifest.replicated {
             let definition = &get_stored_item(&index.manifest.variables, variable, "variable")?.definition;
             let elements = PieceElements::Slab(Hyperslab::select_all(&definition.shape));
@@ -98,6 +105,27 @@ impl CheckpointIndex {
             0 => Ok(Vec::new()),
             length => decompress_record(&self.open_reader(ManifestStream::Attributes, length).read_tail(0).await?),
         }
+    }
+
+    /// Returns the stored size of each variable's pieces, overwritten ones included. It reads the end of every stream.
+    pub(crate) async fn load_stored_sizes(&self) -> Result<Vec<u64>> {
+        let mut totals = vec![0u64; self.manifest.variables.len()];
+        for entries in self.directories.list_streams().await?.chunks(SIZE_LIST_BATCH_COUNT) {
+            let readers = Vec::from_iter(entries.iter().map(|entry| entry.open_reader(&self.object, &self.position)));
+            let ranges = Vec::from_iter(entries.iter().zip(&readers).map(|(entry, reader)| {
+                let length = entry.location.get_storage().map_or(0, |storage| storage.size_list_bytes);
+                (reader, entry.location.get_stored_length().saturating_sub(length), length)
+            }));
+            StreamReader::look_up_ranges(ranges.clone()).await?;
+            for (entry, bytes) in entries.iter().zip(StreamReader::read_ranges(&ranges).await?) {
+                let variables = get_stored_item(&self.manifest.schemas, entry.schema, "schema")?;
+                for (&variable, byte_count) in variables.iter().zip(decompress_record::<Vec<u64>>(&bytes)?) {
+                    totals[variable as usize] =
+                        get_stored_item(&totals, variable, "variable")?.saturating_add(byte_count);
+                }
+            }
+        }
+        Ok(totals)
     }
 
     /// Measures which elements of `variable` were written.

@@ -10,6 +10,7 @@
 //! | `sources` | the streams that a get reads, and which of their tables it needs |
 //! | `plan` | the transfers of one variable for one decomposition |
 //! | `fetch` | reads the bytes of transfers from their streams, and delivers them |
+//! | `blocks` | maps logical addresses to stored ones, and decodes compressed blocks |
 //! | `buffer_limit` | how many bytes may be requested and not yet delivered |
 //! | `ahead` | predicts the next gets, and starts their fetches |
 //! | `queue` | non-blocking gets |
@@ -17,6 +18,7 @@
 
 mod ahead;
 mod array;
+mod blocks;
 mod buffer_limit;
 mod cache;
 mod deferred;

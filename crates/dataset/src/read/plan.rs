@@ -95,7 +95,7 @@ impl Planner {
         let element_bytes = self.get_element_bytes(variable);
         let ranges = pieces
             .iter()
-            .map(|(piece, _)| (&piece.table.reader, piece.address, piece.get_element_count() * element_bytes));
+            .map(|(piece, _)| piece.table.get_first_read(piece.address, piece.get_element_count() * element_bytes));
         StreamReader::look_up_ranges(ranges.collect()).await?;
         self.continue_plan(PlanCursor { variable, pieces: pieces.into_iter(), delivered_count: 0 })
     }

@@ -61,7 +61,7 @@ impl Planner {
         let look_up_tables = |sources: &[&Source]| {
             let opened = Vec::from_iter(sources.iter().map(|source| tables.open_table(&source.stream)));
             async {
-                let ranges = opened.iter().map(|table| (&table.reader, table.location.table_offset, 1));
+                let ranges = opened.iter().map(|table| (&table.reader, table.locate_table(), 1));
                 StreamReader::look_up_ranges(ranges.collect()).await.map(|()| opened)
             }
         };

@@ -1,7 +1,7 @@
 //! Loads the pieces of one variable from a stream's table, or derives them from a stream with the same layout.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use epochstore_client::{Coordinates, Error, Object, ReadPosition, Result, Selection, StreamId, StreamReader};
@@ -9,6 +9,7 @@ use epochstore_protocol::{Threshold, Ticket, define_threshold};
 use foldhash::{HashMap, HashSet};
 use serde::de::DeserializeOwned;
 
+use super::blocks::PageCache;
 use super::cache::{CacheScope, LoadCache};
 use crate::format::{
     Manifest, ShortDigest, StoredList, StoredPiece, StreamEntry, StreamLocation, TABLE_HEADER_BYTES, TICKET_SLOT,
@@ -24,11 +25,16 @@ const BLOCK_BYTES: Threshold<u64> = define_threshold!(16 << 10, 24..=200);
 pub(crate) type PieceOrder = (Ticket, StreamId, u64);
 
 /// A stream that is open for reading.
-pub(super) struct LoadedTable {
+pub(crate) struct LoadedTable {
     pub(super) id: StreamId,
+    /// It has stored addresses.
     pub(super) reader: StreamReader,
     pub(super) location: StreamLocation,
     pub(super) schema: u32,
+    /// See [`StreamEntry::freed_units`].
+    pub(super) freed_units: Vec<Range<u64>>,
+    /// Weak, because the same budget owns this table.
+    pub(super) pages: Weak<PageCache>,
 }
 
 /// A piece that lies within its variable and its stream.
@@ -83,6 +89,7 @@ pub(crate) struct TableCache {
     slots: Arc<LoadCache<u32, Arc<HashMap<u32, u32>>>>,
     tables: LoadCache<StreamId, Arc<LoadedTable>>,
     blocks: LoadCache<(StreamId, u64), Bytes>,
+    pages: Arc<PageCache>,
     tickets: LoadCache<StreamId, TicketList>,
     /// By stream, item offset and the shape that they have been checked against.
     sequences: LoadCache<(StreamId, u64, Coordinates), Arc<Sequence>>,
@@ -106,6 +113,7 @@ impl TableCache {
             slots: LoadCache::new(scope).into(),
             tables: LoadCache::new(scope),
             blocks: LoadCache::new(scope),
+            pages: LoadCache::new(scope).into(),
             tickets: LoadCache::new(scope),
             sequences: LoadCache::new(scope),
             lists: LoadCache::new(scope),
@@ -124,12 +132,12 @@ impl TableCache {
     }
 
     /// Makes no request.
-    pub(super) fn open_table(&self, entry: &StreamEntry) -> Arc<LoadedTable> {
-        let StreamEntry { location: location @ StreamLocation { id, length, .. }, schema, .. } = *entry;
+    pub(crate) fn open_table(&self, entry: &StreamEntry) -> Arc<LoadedTable> {
+        let id = entry.location.id;
         self.tables.get(&id).unwrap_or_else(|| {
-            let reader = self.object.open_stream(id).open_reader(length, self.position.clone());
-            let reader = reader.with_removed_units(entry.freed_units.clone());
-            let table = Arc::new(LoadedTable { id, reader, location, schema });
+            let (reader, pages) = (entry.open_reader(&self.object, &self.position), Arc::downgrade(&self.pages));
+            let StreamEntry { location, schema, freed_units } = entry.clone();
+            let table = Arc::new(LoadedTable { id, reader, location, schema, freed_units, pages });
             self.tables.insert(id, table.clone(), size_of::<LoadedTable>() + table.reader.estimate_heap_bytes());
             table
         })
@@ -170,7 +178,7 @@ impl TableCache {
 
     /// Returns the pieces of `variable` in the streams that have the layout of `entry`, if they are all hyperslabs.
     pub(super) async fn load_layout(&self, entry: &StreamEntry, variable: u32) -> Result<Option<SharedLayout>> {
-        let Some(digest) = entry.location.layout_digest else { return Ok(None) };
+        let Some(digest) = entry.location.get_layout_digest() else { return Ok(None) };
         let load = || async {
             let pieces = self.load_variable(&self.open_table(entry), variable).await?;
             let heap_bytes = pieces.as_ref().map_or(0, |pieces| pieces.sequence.get_memory_bytes());
@@ -248,11 +256,11 @@ impl TableCache {
         if end <= first_block.len() as u64 {
             return Ok(first_block.slice(start as usize..end as usize));
         }
-        if start == end || end > table.get_table_bytes() || table.location.layout_digest.is_none() {
+        if start == end || end > table.get_table_bytes() || table.location.get_layout_digest().is_none() {
             return Err(table.build_error(format_args!("it has no bytes {start}..{end}")));
         }
         if BLOCK_BYTES.is_exceeded_by(end - start) {
-            return Box::pin(table.reader.read_range(table.location.table_offset + start, end - start)).await;
+            return Box::pin(table.reader.read_range(table.locate_table() + start, end - start)).await;
         }
         let head = self.load_block(table, start / block_bytes).await?.slice((start % block_bytes) as usize..);
         let length = (end - start) as usize;
@@ -266,8 +274,8 @@ impl TableCache {
     /// A table of layout version 1 is converted as a whole, and becomes one block.
     async fn load_block(&self, table: &LoadedTable, index: u64) -> Result<Bytes> {
         let load = || async {
-            let (table_offset, start) = (table.location.table_offset, index * BLOCK_BYTES.get_value());
-            let block = if table.location.layout_digest.is_some() {
+            let (table_offset, start) = (table.locate_table(), index * BLOCK_BYTES.get_value());
+            let block = if table.location.get_layout_digest().is_some() {
                 let length = BLOCK_BYTES.get_value().min(table.get_table_bytes() - start);
                 table.reader.read_range(table_offset + start, length).await?
             } else {
@@ -401,6 +409,11 @@ impl VariablePieces {
 }
 
 impl LoadedTable {
+    /// Returns the stored address of the piece table.
+    pub(super) fn locate_table(&self) -> u64 {
+        self.location.locate_metadata(self.location.table_offset)
+    }
+
     fn get_table_bytes(&self) -> u64 {
         self.location.length.saturating_sub(self.location.table_offset)
     }

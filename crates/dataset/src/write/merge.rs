@@ -9,7 +9,7 @@ use indexmap::IndexMap;
 
 use super::output::build_failure_error;
 use super::pages::{PageStreams, write_streams};
-use super::reclamation::{find_overwritten_units, remove_units, should_search_overwrites};
+use super::reclamation::{free_overwritten_units, should_search_overwrites};
 use super::replication::{choose_variables, read_variables};
 use super::schemas::{load_schemas, split_digest};
 use super::stream_set::{EarlierManifest, StreamSet};
@@ -33,6 +33,7 @@ pub(crate) struct MergedAttempt {
     pages: Vec<Bytes>,
     attributes: Vec<u8>,
     copy_count: u32,
+    stored_bytes: u64,
 }
 
 /// The final states of an attempt whose streams are all flushed.
@@ -120,11 +121,12 @@ pub(crate) async fn merge_records(
         }
         let manifest = Arc::new(manifest);
         if !(std::mem::take(&mut may_search) && should_search_overwrites(&manifest, &entries, piece_count)) {
-            return Ok(MergedAttempt { manifest, pages: page_streams, attributes, copy_count: copy_count as u32 });
+            let stored_bytes =
+                entries.iter().map(|entry| entry.location.get_stored_length()).fold(0, u64::saturating_add);
+            let copy_count = copy_count as u32;
+            return Ok(MergedAttempt { manifest, pages: page_streams, attributes, copy_count, stored_bytes });
         }
-        let overwritten = find_overwritten_units(object, &manifest, &entries).await?;
-        remove_units(object, &overwritten).await?;
-        freed = FreedUnits::merge_ranges([freed, overwritten].concat());
+        freed = free_overwritten_units(object, &manifest, &entries, freed).await?;
     }
 }
 
@@ -159,7 +161,7 @@ fn list_live_streams(
         let later = freed[freed.partition_point(|range| range.stream < record.stream.id)..].iter();
         let freed_units =
             later.take_while(|range| range.stream == record.stream.id).map(|range| range.units.clone()).collect();
-        (StreamEntry { location: record.stream, schema: *schema, freed_units }, record.clone())
+        (StreamEntry { location: record.stream.clone(), schema: *schema, freed_units }, record.clone())
     });
     entries.filter(|(entry, _)| !entry.is_freed()).unzip()
 }
@@ -175,6 +177,7 @@ impl MergedAttempt {
             length: root.len() as u64,
             copy_count: self.copy_count,
             size_bytes: sizes.fold(0, u64::saturating_add),
+            stored_bytes: Some(self.stored_bytes),
         };
         let mut contents = vec![(ManifestStream::Attributes, Bytes::from(self.attributes))];
         contents.extend((0..self.copy_count).map(|index| (ManifestStream::Copy(index), root.clone())));

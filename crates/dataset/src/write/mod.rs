@@ -5,6 +5,7 @@
 //! | `queue` | the writes in flight, their memory bound and their first failure |
 //! | `output` | a handle's current stream, from its registration to its flush record |
 //! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
+//! | `encoder`, `packer` | compress its logical units, and fill its stored units |
 //! | `overwrites`, `reclamation` | finds and frees the units that later puts have overwritten |
 //! | `string_overwrites` | finds the overwritten blobs of string variables |
 //! | `writers` | the stored state of each stream |
@@ -22,10 +23,12 @@ mod closes;
 mod declarations;
 mod deferred;
 mod directory;
+mod encoder;
 mod grouping;
 mod merge;
 mod output;
 mod overwrites;
+mod packer;
 mod pages;
 mod publications;
 mod queue;

@@ -9,14 +9,16 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Stream};
-use epochstore_protocol::{Threshold, define_threshold};
+use epochstore_protocol::{Compression, Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::closes::{CLOSE_TIMEOUT, PendingClose};
+use super::encoder::PieceShape;
 use super::overwrites::PieceLog;
+use super::packer::PipelineLoad;
 use super::queue::{FailureGuard, WriteQueue, create_queue};
-use super::reclamation::remove_units;
+use super::reclamation::remove_own_units;
 use super::schemas::EncodedSchema;
 use super::summary::StreamSummary;
 use super::table::TableBuilder;
@@ -24,7 +26,7 @@ use super::tickets::{FINAL_TICKET, TicketLog};
 use super::units::{PutData, UnitWriter};
 use super::writers::StateWriter;
 use crate::VariableDefinition;
-use crate::format::{FlushRecord, Schema, StreamLocation, WriterState};
+use crate::format::{FlushRecord, Schema, StreamFormat, StreamLocation, WriterState};
 use crate::geometry::{Strides, Target};
 
 /// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
@@ -43,6 +45,7 @@ pub(crate) struct Output {
     /// Whether this process began the attempt. It needs no registration, because only it can commit.
     pub(super) is_owner: bool,
     pub(super) queue: Arc<WriteQueue>,
+    load: Arc<PipelineLoad>,
     states: StateWriter,
     is_closed: AtomicBool,
     /// Whether the commit has closed this output, so that the last stream needs no ticket.
@@ -95,6 +98,7 @@ impl Output {
             step,
             is_owner,
             queue: create_queue(step, copy_bytes_max),
+            load: Arc::default(),
             is_closed,
             is_committing: false.into(),
             has_writer_count,
@@ -240,7 +244,7 @@ impl Output {
             self.states.store_state(&stream, &WriterState::Open).await?;
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
-        let units = UnitWriter::new(stream, self.queue.clone());
+        let units = UnitWriter::new(stream, self.queue.clone(), self.load.clone());
         match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets, pieces: self.pieces.clone() }) {
             Some(old_stream) => self.finish_stream(old_stream, false, false).await,
             None => Ok(()),
@@ -272,11 +276,12 @@ impl Output {
         if freed.is_empty() {
             return Ok(());
         }
+        let unit_maps = pieces.take_unit_maps(&freed);
         let (states, stream, earlier_writes) =
             (self.states.clone(), self.allocate_stream()?, self.queue.wait_for_writes());
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            remove_units(&states.object, &freed).await?;
+            remove_own_units(&states.object, &freed, &unit_maps).await?;
             states.store_state(&stream, &WriterState::Freed(freed)).await
         })
     }
@@ -290,6 +295,7 @@ impl Output {
     ) -> Result<()> {
         self.queue.check_failure()?;
         let schema = EncodedSchema::new(table.get_schema());
+        let variable_count = table.get_schema().variables.len();
         let (tickets, piece_count) = (tickets.finish(), table.get_piece_count() as u32);
         let last_ticket = tickets.last().copied();
         assert!(
@@ -298,38 +304,36 @@ impl Output {
         );
         let ((table, layout_digest), StreamSummary { summary, footprints, spill, spilled_bytes }) =
             table.finish(tickets, units.get_length());
-        units.append_copy(&spilled_bytes).await?;
+        units.append_metadata(&spilled_bytes).await?;
         let table_offset = units.get_length();
-        units.append_copy(&table).await?;
-        units.queue_unit().await?;
-        self.pieces.lock().finish_stream(units.stream.get_id(), units.get_length());
+        units.append_metadata(&table).await?;
+        let (stream, length) = (units.stream.clone(), units.get_length());
+        let storage = units.finish_stream(variable_count).await?;
+        self.pieces.lock().finish_stream(stream.get_id(), length);
         self.free_overwritten_units(1)?;
         let last_ticket = match last_ticket {
             Some((ticketed_count, ticket)) if ticketed_count == piece_count => ticket,
             _ if is_final => FINAL_TICKET,
             _ => self.object.get_container().get_pool().draw_ticket().await?,
         };
-        let record = FlushRecord {
-            stream: StreamLocation {
-                id: units.stream.get_id(),
-                table_offset,
-                length: units.get_length(),
-                last_ticket,
-                layout_digest: Some(layout_digest),
-            },
-            schema_digest: schema.get_digest(),
-            is_from_owner: self.is_owner,
+        let (id, schema_digest, is_from_owner) = (stream.get_id(), schema.get_digest(), self.is_owner);
+        let build_record = move |format| FlushRecord {
+            stream: StreamLocation { id, table_offset, length, last_ticket, format },
+            schema_digest,
+            is_from_owner,
             legacy_flag: false,
             piece_count,
             summary,
             footprints,
             spill,
         };
-        self.pending_close.lock().add_stream(&units.stream);
+        self.pending_close.lock().add_stream(&stream);
         let close = is_closing.then(|| self.pending_close.lock().take_record().0);
-        let (states, stream, earlier_writes) = (self.states.clone(), units.stream, self.queue.wait_for_writes());
+        let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
+            let storage = storage.await.expect("the write of the last unit has succeeded");
+            let record = build_record(StreamFormat::Format6(layout_digest, storage.into()));
             states.store_record(&stream, record, &schema, close).await
         })
     }
@@ -365,14 +369,20 @@ impl OpenStream {
         target: &Target,
         strides: &Strides,
         data: PutData<'_>,
+        compression: Compression,
     ) -> Result<()> {
         let (pattern, element_bytes) = (target.get_pattern(), definition.get_element_bytes());
         let byte_count = pattern.get_element_count() as usize * element_bytes;
         let (id, address) = (self.units.stream.get_id(), self.units.get_length());
-        self.pieces.lock().add_piece((name, definition), id, address, pattern.clone());
-        self.table.add_piece(name, definition, pattern);
+        let variable = self.table.add_piece(name, definition, pattern.clone());
+        let piece = PieceShape::new(variable, definition.data_type, &pattern, compression);
+        {
+            let mut pieces = self.pieces.lock();
+            pieces.add_piece((name, definition), id, address, pattern);
+            pieces.add_unit_map(id, &self.units.unit_map);
+        }
         self.tickets.add_piece();
-        self.units.append_elements(target, strides, byte_count, data).await?;
+        self.units.append_elements(target, strides, piece, data).await?;
         // The table stores no addresses: readers add up the lengths of the earlier pieces.
         assert_eq!(self.units.get_length(), address + byte_count as u64);
         Ok(())

@@ -1,4 +1,4 @@
-//! Finds the units of streams of which later pieces have overwritten every element. No I/O.
+//! Finds the logical units of streams of which later pieces have overwritten every element. No I/O.
 //!
 //! The search may miss a unit, so that its time stays proportional to the pieces and bytes that were added. It never
 //! reports a unit that has a visible element.
@@ -12,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
+use super::reclamation::UnitMap;
 use crate::VariableDefinition;
 use crate::format::FreedUnits;
 use crate::geometry::{BoxTree, Pattern, is_covered};
@@ -29,6 +30,8 @@ pub(super) struct PieceLog {
     /// The indexes of the variables that have enough new pieces for a search.
     due_variables: Vec<usize>,
     streams: HashMap<StreamId, StreamUsage>,
+    /// Those of `streams`, in the log of a handle.
+    unit_maps: HashMap<StreamId, Arc<UnitMap>>,
     piece_count: usize,
     /// The bytes that were added since the last search.
     new_bytes: u64,
@@ -91,6 +94,19 @@ impl PieceLog {
         self.streams.entry(stream).or_default().piece_bytes = address + byte_count;
         self.piece_count += 1;
         self.new_bytes += byte_count;
+    }
+
+    pub(super) fn add_unit_map(&mut self, stream: StreamId, unit_map: &Arc<UnitMap>) {
+        self.unit_maps.entry(stream).or_insert_with(|| unit_map.clone());
+    }
+
+    /// Returns the map of each of `freed`, and forgets those of the streams that have no pieces left.
+    pub(super) fn take_unit_maps(&mut self, freed: &[FreedUnits]) -> Vec<Arc<UnitMap>> {
+        let unit_maps = freed.iter().map(|freed| self.unit_maps[&freed.stream].clone()).collect();
+        for freed in freed.iter().filter(|freed| !self.streams.contains_key(&freed.stream)) {
+            self.unit_maps.remove(&freed.stream);
+        }
+        unit_maps
     }
 
     pub(super) fn finish_stream(&mut self, stream: StreamId, length: u64) {

@@ -1,9 +1,13 @@
 //! Frees overwritten units. Each handle frees its own while it writes, and the commit those that other handles overwrote.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use epochstore_client::{Object, ReadPosition, Result, Stream};
+use epochstore_client::{Object, ReadPosition, Result, Stream, UnitLengths};
 use epochstore_protocol::{Threshold, define_threshold};
+use foldhash::HashMap;
+use parking_lot::Mutex;
 
 use super::overwrites::{LOGGED_PIECE_COUNT_MAX, PieceLog};
 use crate::format::{FreedUnits, Manifest, ManifestVariable, PageList, StreamEntry};
@@ -13,9 +17,86 @@ use crate::read::{CheckpointIndex, PieceOrder, run_loads};
 /// A commit reads the piece tables only if it may free this many bytes per piece, and a quarter of the streams' bytes.
 const EXCESS_BYTES_PER_PIECE_MIN: Threshold<u64> = define_threshold!(4096, 1..=8);
 
-pub(super) async fn remove_units(object: &Object, freed: &[FreedUnits]) -> Result<()> {
-    let removals = freed.iter().map(|freed| object.open_stream(freed.stream).remove_units(freed.units.clone()));
-    run_loads(removals.collect()).await.map(drop)
+/// Tells a handle where the logical units of one of its streams are stored, once their tasks have ended.
+#[derive(Default)]
+pub(super) struct UnitMap(Mutex<UnitMapState>);
+
+#[derive(Default)]
+struct UnitMapState {
+    /// The stored address after each logical unit. The block index counts as a part of the last one.
+    ends: Vec<u64>,
+    is_finished: bool,
+    /// The end of each longest range of freed logical units, by its start.
+    freed: BTreeMap<u64, u64>,
+}
+
+impl UnitMap {
+    pub(super) fn add_unit(&self, stored_end: u64) {
+        self.0.lock().ends.push(stored_end);
+    }
+
+    pub(super) fn finish_stream(&self, stored_length: u64) {
+        let mut state = self.0.lock();
+        *state.ends.last_mut().expect("a stream has at least its table") = stored_length;
+        state.is_finished = true;
+    }
+
+    /// Frees logical `units`, and returns the stored units that had no other unfreed bytes.
+    fn free_units(&self, units: Range<u64>) -> Range<u64> {
+        let UnitMapState { ends, is_finished, freed } = &mut *self.0.lock();
+        let earlier = freed.range(..units.start).next_back().filter(|(_, end)| **end == units.start);
+        let start = earlier.map_or(units.start, |(start, _)| *start);
+        let end = freed.remove(&units.end).unwrap_or(units.end);
+        freed.insert(start, end);
+        let locate_unit = |unit: u64| unit.checked_sub(1).map_or(0, |previous| ends[previous as usize]);
+        let (lengths, is_at_end) = (UnitLengths::default(), *is_finished && end == ends.len() as u64);
+        let enclosed = find_enclosed_units(lengths, locate_unit(start)..locate_unit(end), is_at_end);
+        let touched = lengths.find_units(locate_unit(units.start)..locate_unit(units.end));
+        enclosed.start.max(touched.start)..enclosed.end.min(touched.end)
+    }
+}
+
+/// Returns the stored units that lie within `addresses`. If those are at the stream's end, its short unit counts too.
+fn find_enclosed_units(lengths: UnitLengths, addresses: Range<u64>, is_at_end: bool) -> Range<u64> {
+    let end = if is_at_end { lengths.find_units(0..addresses.end).end } else { lengths.find_unit(addresses.end) };
+    lengths.find_units(0..addresses.start).end..end
+}
+
+/// Removes the stored units of a handle's newly `freed` logical ones, each range of which has its map in `unit_maps`.
+pub(super) async fn remove_own_units(object: &Object, freed: &[FreedUnits], unit_maps: &[Arc<UnitMap>]) -> Result<()> {
+    let remove_units = |(freed, unit_map): (&FreedUnits, &Arc<UnitMap>)| {
+        object.open_stream(freed.stream).remove_units(unit_map.free_units(freed.units.clone()))
+    };
+    run_loads(freed.iter().zip(unit_maps).map(remove_units).collect()).await.map(drop)
+}
+
+/// Frees the logical units of `streams` that any handle has overwritten. Returns them, merged with those in `freed`.
+pub(super) async fn free_overwritten_units(
+    object: &Object,
+    manifest: &Arc<Manifest>,
+    streams: &[StreamEntry],
+    freed: Vec<FreedUnits>,
+) -> Result<Vec<FreedUnits>> {
+    let index = CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?;
+    let freed = FreedUnits::merge_ranges([freed, find_overwritten_units(&index, streams).await?].concat());
+    let entries = HashMap::from_iter(streams.iter().map(|entry| (entry.location.id, entry)));
+    let live = Vec::from_iter(freed.iter().filter_map(|freed| Some((*entries.get(&freed.stream)?, &freed.units))));
+    let loads = live.iter().map(|&(entry, units)| find_stored_units(&index, entry, units));
+    // Every index is read before any unit is removed.
+    let removals = run_loads(loads.collect()).await?.into_iter().zip(&live);
+    run_loads(removals.map(|(units, (entry, _))| object.open_stream(entry.location.id).remove_units(units)).collect())
+        .await?;
+    Ok(freed)
+}
+
+/// Returns the stored units that lie within the logical `units` of `stream`.
+async fn find_stored_units(index: &CheckpointIndex, stream: &StreamEntry, units: &Range<u64>) -> Result<Range<u64>> {
+    let location = &stream.location;
+    let is_at_end = units.end.saturating_mul(Stream::UNIT_BYTES.get_value() as u64) >= location.length;
+    let bounds = [units.start, units.end];
+    let addresses = index.tables.open_table(stream).locate_units(&bounds[..2 - usize::from(is_at_end)]).await?;
+    let end = addresses.get(1).copied().unwrap_or(location.get_stored_length());
+    Ok(find_enclosed_units(location.get_unit_lengths(), addresses[0]..end, is_at_end))
 }
 
 /// Returns whether a commit should search `streams`. It does only if one process can hold all their pieces.
@@ -46,13 +127,8 @@ pub(super) fn should_search_overwrites(manifest: &Manifest, streams: &[StreamEnt
 }
 
 /// Replays the pieces of all `streams` in the order of their tickets.
-pub(super) async fn find_overwritten_units(
-    object: &Object,
-    manifest: &Arc<Manifest>,
-    streams: &[StreamEntry],
-) -> Result<Vec<FreedUnits>> {
-    let index = CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?;
-    let mut pieces = run_loads(streams.iter().map(|stream| load_pieces(&index, stream)).collect()).await?.concat();
+async fn find_overwritten_units(index: &CheckpointIndex, streams: &[StreamEntry]) -> Result<Vec<FreedUnits>> {
+    let mut pieces = run_loads(streams.iter().map(|stream| load_pieces(index, stream)).collect()).await?.concat();
     pieces.sort_unstable_by_key(|(order, ..)| *order);
     let mut log = PieceLog::default();
     for ((_, stream, address), variable, pattern) in pieces {

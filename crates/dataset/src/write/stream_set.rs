@@ -245,7 +245,11 @@ impl StreamSet {
         let mut ranges = Vec::with_capacity(streams.len());
         for &stream in streams {
             let Range { start, end } = select_range(stream, self.get_spill(stream)?)?;
-            ranges.push((self.open_reader(stream), start, end.saturating_sub(start)));
+            ranges.push((
+                self.open_reader(stream),
+                self.entries[stream].location.locate_metadata(start),
+                end.saturating_sub(start),
+            ));
         }
         StreamReader::look_up_ranges(ranges.clone()).await?;
         let length_max = ranges.iter().fold(1, |length_max, &(.., length)| length.max(length_max));
@@ -496,11 +500,7 @@ impl StreamSet {
     }
 
     fn open_reader(&self, stream: usize) -> &StreamReader {
-        self.readers[stream].get_or_init(|| {
-            let StreamEntry { location, freed_units, .. } = &self.entries[stream];
-            let reader = self.object.open_stream(location.id).open_reader(location.length, self.position.clone());
-            reader.with_removed_units(freed_units.clone()).into()
-        })
+        self.readers[stream].get_or_init(|| self.entries[stream].open_reader(&self.object, &self.position).into())
     }
 }
 

@@ -49,7 +49,8 @@ impl TableBuilder {
         self.schema.attributes.extend_from_slice(attributes);
     }
 
-    pub(super) fn add_piece(&mut self, name: &Arc<str>, definition: &Arc<VariableDefinition>, pattern: Pattern) {
+    /// Returns the variable's index.
+    pub(super) fn add_piece(&mut self, name: &Arc<str>, definition: &Arc<VariableDefinition>, pattern: Pattern) -> u32 {
         let (variable, shape_index) = self.add_variable(name, definition);
         let key = match &pattern {
             Pattern::Slab(slab) => PatternKey::Slab(slab.clone()),
@@ -57,6 +58,7 @@ impl TableBuilder {
         };
         let pattern = self.patterns.insert_full((shape_index, key), pattern).0 as u32;
         self.pieces.push(PieceEntry { variable, pattern });
+        variable
     }
 
     /// Returns the result of [`PieceTable::encode`], and the summary. The pieces have `byte_count` bytes.

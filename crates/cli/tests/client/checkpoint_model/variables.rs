@@ -28,6 +28,8 @@ pub struct Variable {
     pub definition: VariableDefinition,
     /// Whether writers declare the fill value with the attribute `_FillValue`.
     pub has_fill_attribute: bool,
+    /// Whether most bits of its elements are zero, so that its blocks are compressed.
+    pub is_compressible: bool,
 }
 
 /// Returns fields of about `cell_count` elements on one grid, staggered fields, coordinates, scalars and small tables.
@@ -60,6 +62,7 @@ fn generate_variable(random: &mut StdRng, index: usize, shape: &[u64]) -> Variab
         name: format!("{}{index}", random.random_range('a'..='z')),
         definition: VariableDefinition::new(data_type, shape),
         has_fill_attribute: false,
+        is_compressible: index.is_multiple_of(2),
     };
     if !variable.is_string() && random.random_bool(0.2) {
         variable.definition.is_incremental = true;
@@ -94,6 +97,10 @@ impl Variable {
             (UNWRITTEN, Some(fill_value)) => fill_value.clone(),
             (UNWRITTEN, None) => vec![0; if self.is_string() { 0 } else { self.get_element_bytes() }],
             _ if self.is_string() => format!("é{:x}", hash >> 32).repeat(hash as usize % 4).into_bytes(),
+            _ if self.is_compressible => {
+                let value = hash >> (64 - (3 * self.get_element_bytes()).min(16));
+                (0..self.get_element_bytes()).map(|index| value.unbounded_shr(8 * index as u32) as u8).collect()
+            }
             _ => (0..self.get_element_bytes()).map(|index| hash.rotate_right(7 * index as u32) as u8).collect(),
         }
     }

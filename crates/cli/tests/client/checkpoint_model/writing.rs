@@ -154,7 +154,7 @@ impl Rank {
         if let Some(writer) = self.writers.get(&variable_index) {
             return Ok(writer.clone());
         }
-        let Variable { name, mut definition, has_fill_attribute } = self.variables[variable_index].clone();
+        let Variable { name, mut definition, has_fill_attribute, .. } = self.variables[variable_index].clone();
         let (data_type, fill_bytes) = (definition.data_type, definition.fill_value.take_if(|_| has_fill_attribute));
         let writer = match self.mode {
             DefinitionMode::Opened => self.checkpoint.open_variable(&name).await?,

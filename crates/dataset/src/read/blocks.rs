@@ -1,0 +1,358 @@
+//! Reads logical bytes of streams: finds their blocks in the index, fetches those whole and decodes them. Raw bytes are
+//! gathered by their holders.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochstore_client::{Error, Result, Stream, StreamId, StreamReader};
+use epochstore_codec::Decoder;
+use epochstore_protocol::{StridedSpan, Threshold, clip_spans, count_span_bytes, define_threshold};
+use foldhash::HashMap;
+
+use super::cache::LoadCache;
+use super::table::LoadedTable;
+use crate::format::{BlockIndex, IndexPage};
+use crate::geometry::{BlockGrid, PartQueue};
+
+/// Blocks can be far larger than the selected bytes, so a fetch reads them in rounds of about this size.
+const ROUND_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
+/// The decoder lets the runtime's other tasks run whenever it has produced this many bytes.
+const YIELD_INTERVAL_BYTES: usize = 512 << 10;
+
+thread_local! {
+    /// With the buffer of one group's decoded blocks.
+    static DECODER: RefCell<(Decoder, Vec<u8>)> = RefCell::default();
+}
+
+/// By stream and index.
+pub(super) type PageCache = LoadCache<(StreamId, u64), Arc<IndexPage>>;
+type PageSet = HashMap<(StreamId, u64), Arc<IndexPage>>;
+
+/// Ascending, disjoint spans of a stream's pieces.
+pub(super) type LogicalRead<'a> = (&'a LoadedTable, &'a [StridedSpan]);
+
+/// Some stored bytes of one stream, and the parts of the results that they yield.
+struct StoredRead<'a> {
+    table: &'a LoadedTable,
+    spans: Vec<StridedSpan>,
+    output: StoredOutput<'a>,
+}
+
+/// The index of a read, and that of a part of its result.
+type PartIndex = (usize, usize);
+
+enum StoredOutput<'a> {
+    Raw(PartIndex),
+    Encoded(GroupRead<'a>),
+}
+
+/// All that a fetch needs of one group, whose blocks are then decoded only once.
+struct GroupRead<'a> {
+    grid: &'a BlockGrid,
+    stored_address: u64,
+    block_offsets: &'a [u32],
+    is_needed: Vec<bool>,
+    /// The spans are relative to the group.
+    parts: Vec<(PartIndex, Vec<StridedSpan>)>,
+}
+
+/// Like [`StreamReader::gather_spans`], for logical addresses.
+pub(super) async fn gather_logical_spans(reads: &[LogicalRead<'_>]) -> Result<Vec<Vec<Bytes>>> {
+    if reads.iter().any(|(table, _)| table.location.get_block_index().is_some()) {
+        return Box::pin(gather_indexed_spans(reads)).await;
+    }
+    StreamReader::gather_spans(&Vec::from_iter(reads.iter().map(|&(table, spans)| (&table.reader, spans)))).await
+}
+
+async fn gather_indexed_spans(reads: &[LogicalRead<'_>]) -> Result<Vec<Vec<Bytes>>> {
+    let units = Vec::from_iter(reads.iter().map(|&(table, spans)| split_at_units(table, spans)));
+    let needed = reads.iter().zip(&units).flat_map(|(&(table, _), units)| {
+        units.iter().filter(|(address, _)| !table.is_freed(*address)).map(move |(address, _)| (table, *address))
+    });
+    let pages = load_pages(needed.collect()).await?;
+    let (stored_reads, mut results) = plan_stored_reads(reads, units, &pages);
+    let (mut stored_reads, mut unyielded_bytes) = (&stored_reads[..], 0);
+    while !stored_reads.is_empty() {
+        let mut round_bytes = 0;
+        let is_in_round = |read: &&StoredRead<'_>| {
+            let has_room = !ROUND_BYTES_MAX.is_reached_by(round_bytes);
+            round_bytes += count_span_bytes(&read.spans);
+            has_room
+        };
+        let round;
+        (round, stored_reads) = stored_reads.split_at(stored_reads.iter().take_while(is_in_round).count());
+        let mut input = fetch_round(round).await?;
+        for read in round {
+            match &read.output {
+                &StoredOutput::Raw((index, part)) => {
+                    results[index][part] = input.take_parts(count_span_bytes(&read.spans) as usize).into_vec();
+                }
+                StoredOutput::Encoded(group) => {
+                    unyielded_bytes += group.decode_parts(read.table.id.name, &mut input, &mut results)?
+                }
+            }
+            if unyielded_bytes >= YIELD_INTERVAL_BYTES {
+                unyielded_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+    Ok(results.into_iter().map(|parts| parts.into_iter().flatten().collect()).collect())
+}
+
+/// Returns the address of each logical unit that has some of `spans`, with those relative to it.
+fn split_at_units(table: &LoadedTable, spans: &[StridedSpan]) -> Vec<(u64, Vec<StridedSpan>)> {
+    let (Some(first), Some(last), Some(_)) = (spans.first(), spans.last(), table.location.get_block_index()) else {
+        return Vec::new();
+    };
+    let unit_bytes = Stream::UNIT_BYTES.get_value() as u64;
+    let addresses = (first.start / unit_bytes..last.get_end().div_ceil(unit_bytes)).map(|index| index * unit_bytes);
+    let units = addresses.map(|address| (address, clip_spans(spans, address..address + unit_bytes)));
+    units.filter(|(_, spans)| !spans.is_empty()).collect()
+}
+
+/// Returns the index pages that describe `addresses`, which are in streams with an index.
+async fn load_pages(addresses: Vec<(&LoadedTable, u64)>) -> Result<PageSet> {
+    let (mut pages, mut missing) = (PageSet::default(), HashMap::default());
+    for (table, address) in addresses {
+        let index = table.get_block_index();
+        let key = (table.id, index.find_page(address));
+        if pages.contains_key(&key) || missing.contains_key(&key) {
+            continue;
+        }
+        match (index, table.pages.upgrade().and_then(|cache| cache.get(&key))) {
+            (_, Some(page)) => drop(pages.insert(key, page)),
+            (BlockIndex::Inline(bytes), None) => drop(pages.insert(key, table.decode_page(key.1, bytes)?)),
+            (BlockIndex::Stored { .. }, None) => drop(missing.insert(key, table)),
+        }
+    }
+    let mut missing = Vec::from_iter(missing);
+    missing.sort_unstable_by_key(|(key, _)| *key);
+    let mut ranges = Vec::with_capacity(missing.len());
+    for &((_, page), table) in &missing {
+        let (offset, length) = table.get_block_index().locate_page(page)?;
+        ranges.push((&table.reader, table.location.locate_block_index().saturating_add(offset), length));
+    }
+    StreamReader::look_up_ranges(ranges.clone()).await?;
+    for ((key, table), bytes) in missing.into_iter().zip(StreamReader::read_ranges(&ranges).await?) {
+        pages.insert(key, table.decode_page(key.1, &bytes)?);
+    }
+    Ok(pages)
+}
+
+/// Returns the stored reads in the order of their addresses, and the parts of each result. Only freed parts have bytes.
+fn plan_stored_reads<'a>(
+    reads: &[LogicalRead<'a>],
+    units: Vec<Vec<(u64, Vec<StridedSpan>)>>,
+    pages: &'a PageSet,
+) -> (Vec<StoredRead<'a>>, Vec<Vec<Vec<Bytes>>>) {
+    let (mut stored_reads, mut results, mut groups) = (Vec::new(), Vec::new(), HashMap::default());
+    for (read_index, (&(table, spans), units)) in reads.iter().zip(units).enumerate() {
+        let mut parts = Vec::new();
+        if table.location.get_block_index().is_none() && !spans.is_empty() {
+            stored_reads.push(StoredRead { table, spans: spans.to_vec(), output: StoredOutput::Raw((read_index, 0)) });
+            parts.push(Vec::new());
+        }
+        for (unit_address, mut spans) in units {
+            if table.is_freed(unit_address) {
+                parts.push(vec![vec![0; count_span_bytes(&spans) as usize].into()]);
+                continue;
+            }
+            move_spans(&mut spans, unit_address);
+            let page = &pages[&(table.id, table.get_block_index().find_page(unit_address))];
+            for group in page.find_groups(spans[0].start..spans[spans.len() - 1].get_end()) {
+                let (group, part_index) = (page.get_group(group), (read_index, parts.len()));
+                let mut spans = clip_spans(&spans, group.addresses.clone());
+                if spans.is_empty() {
+                    continue;
+                }
+                parts.push(Vec::new());
+                if let Some((grid, block_offsets)) = &group.blocks {
+                    let create_read = || (table, GroupRead::new(grid, group.stored_address, block_offsets));
+                    groups
+                        .entry((table.id, group.addresses.start))
+                        .or_insert_with(create_read)
+                        .1
+                        .add_part(part_index, spans);
+                } else {
+                    move_spans(&mut spans, group.stored_address);
+                    stored_reads.push(StoredRead { table, spans, output: StoredOutput::Raw(part_index) });
+                }
+            }
+        }
+        results.push(parts);
+    }
+    stored_reads.extend(groups.into_values().map(|(table, group)| StoredRead {
+        table,
+        spans: group.list_stored_spans(),
+        output: StoredOutput::Encoded(group),
+    }));
+    stored_reads.sort_by_key(|read| (read.table.id, read.spans[0].start));
+    (stored_reads, results)
+}
+
+fn move_spans(spans: &mut [StridedSpan], distance: u64) {
+    spans.iter_mut().for_each(|span| span.start += distance);
+}
+
+/// Returns the concatenated bytes of `reads`. Those that follow each other in a stream share their requests.
+async fn fetch_round(reads: &[StoredRead<'_>]) -> Result<PartQueue> {
+    let (mut gathers, mut ranges) = (Vec::<(&LoadedTable, Vec<StridedSpan>)>::new(), Vec::new());
+    for StoredRead { table, spans, .. } in reads {
+        ranges.push((&table.reader, spans[0].start, spans[spans.len() - 1].get_end() - spans[0].start));
+        match gathers.last_mut() {
+            Some((last, earlier)) if last.id == table.id && earlier[earlier.len() - 1].get_end() <= spans[0].start => {
+                spans.iter().for_each(|span| span.append_to(earlier));
+            }
+            _ => gathers.push((table, spans.clone())),
+        }
+    }
+    StreamReader::look_up_ranges(ranges).await?;
+    let gathers = Vec::from_iter(gathers.iter().map(|(table, spans)| (&table.reader, &spans[..])));
+    Ok(PartQueue::new(StreamReader::gather_spans(&gathers).await?.into_iter().flatten().collect()))
+}
+
+impl<'a> GroupRead<'a> {
+    fn new(grid: &'a BlockGrid, stored_address: u64, block_offsets: &'a [u32]) -> Self {
+        Self { grid, stored_address, block_offsets, is_needed: vec![false; grid.get_block_count()], parts: Vec::new() }
+    }
+
+    fn add_part(&mut self, index: PartIndex, spans: Vec<StridedSpan>) {
+        if count_span_bytes(&spans) == self.grid.get_byte_count() as u64 {
+            self.is_needed.fill(true);
+        } else {
+            for run in spans.iter().flat_map(|span| span.iter_runs()) {
+                self.grid.visit_range(run, |block, _, _| self.is_needed[block] = true);
+            }
+        }
+        self.parts.push((index, spans));
+    }
+
+    fn locate_block(&self, index: usize) -> Range<u64> {
+        let [start, end] = [index, index + 1].map(|index| self.stored_address + u64::from(self.block_offsets[index]));
+        start..end
+    }
+
+    fn list_stored_spans(&self) -> Vec<StridedSpan> {
+        let mut spans = Vec::new();
+        for index in (0..self.is_needed.len()).filter(|&index| self.is_needed[index]) {
+            let Range { start, end } = self.locate_block(index);
+            StridedSpan::new_contiguous(start, end - start).append_to(&mut spans);
+        }
+        spans
+    }
+
+    /// Takes the needed blocks from `input`, and sets this group's parts of `results`. Returns the decoded size.
+    fn decode_parts(&self, stream_name: u64, input: &mut PartQueue, results: &mut [Vec<Vec<Bytes>>]) -> Result<usize> {
+        DECODER.with_borrow_mut(|(decoder, decoded)| {
+            let (mut block_starts, mut end) = (vec![0; self.is_needed.len()], 0);
+            for (index, block) in self.grid.iter_blocks().enumerate().filter(|&(index, _)| self.is_needed[index]) {
+                (block_starts[index], end) = (end, end + block.get_byte_count());
+                decoded.resize(decoded.len().max(end), 0);
+                let stored = self.locate_block(index);
+                let bytes = input.take_contiguous((stored.end - stored.start) as usize);
+                decoder.decode_block(&bytes, &mut decoded[block_starts[index]..end]).map_err(|error| {
+                    Error::Corrupt(format!(
+                        "the block at stored bytes {stored:?} of stream {stream_name:016x}: {error}"
+                    ))
+                })?;
+            }
+            for &((index, part), ref spans) in &self.parts {
+                let mut output = Vec::with_capacity(count_span_bytes(spans) as usize);
+                for run in spans.iter().flat_map(|span| span.iter_runs()) {
+                    self.grid.visit_range(run, |block, offset, length| {
+                        output.extend_from_slice(&decoded[block_starts[block] + offset..][..length]);
+                    });
+                }
+                results[index][part] = vec![output.into()];
+            }
+            Ok(end)
+        })
+    }
+}
+
+impl LoadedTable {
+    /// Returns the stored address of each of the logical `units`, none of which follows the last.
+    pub(crate) async fn locate_units(&self, units: &[u64]) -> Result<Vec<u64>> {
+        let addresses = units.iter().map(|unit| unit.saturating_mul(Stream::UNIT_BYTES.get_value() as u64));
+        let Some(index) = self.location.get_block_index() else { return Ok(addresses.collect()) };
+        let pages = load_pages(addresses.clone().map(|address| (self, address)).collect()).await?;
+        addresses.map(|address| pages[&(self.id, index.find_page(address))].locate_unit(address)).collect()
+    }
+
+    /// Returns the stored range to look up before a read of `length` logical bytes from `address`.
+    pub(super) fn get_first_read(&self, address: u64, length: u64) -> (&StreamReader, u64, u64) {
+        match self.location.get_block_index() {
+            None => (&self.reader, address, length),
+            Some(BlockIndex::Inline(_)) => (&self.reader, 0, 0),
+            Some(BlockIndex::Stored { .. }) => (&self.reader, self.location.locate_block_index(), 1),
+        }
+    }
+
+    fn get_block_index(&self) -> &BlockIndex {
+        self.location.get_block_index().expect("the caller has selected a stream with an index")
+    }
+
+    fn is_freed(&self, address: u64) -> bool {
+        let unit = address / Stream::UNIT_BYTES.get_value() as u64;
+        let later = self.freed_units.get(self.freed_units.partition_point(|units| units.end <= unit));
+        later.is_some_and(|units| units.contains(&unit))
+    }
+
+    fn decode_page(&self, index: u64, bytes: &[u8]) -> Result<Arc<IndexPage>> {
+        let (root, unit_bytes) = (self.get_block_index(), Stream::UNIT_BYTES.get_value() as u64);
+        let addresses = root.get_page_addresses(index, self.location.length);
+        if !addresses.start.is_multiple_of(unit_bytes)
+            || !(addresses.end.is_multiple_of(unit_bytes) || addresses.end == self.location.length)
+            || self.location.table_offset > self.location.length
+        {
+            return Err(Error::Malformed(format!("index page {index} of {:?} divides a unit", self.location)));
+        }
+        let page = Arc::new(IndexPage::decode(bytes, addresses, self.location.locate_block_index())?);
+        if let Some(cache) = self.pages.upgrade() {
+            cache.insert((self.id, index), page.clone(), page.get_memory_bytes());
+        }
+        Ok(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_codec::{BlockLayout, Effort, ElementType, Encoder};
+
+    use super::*;
+
+    #[test]
+    fn a_damaged_block_yields_an_error_or_its_exact_bytes() {
+        let array = Vec::from_iter((0..600u32).flat_map(|index| (index * index).to_le_bytes()));
+        let grid = BlockGrid::divide_array([1, 20, 30], 4, 1200);
+        let (mut encoder, mut stored, mut offsets) = (Encoder::new(), Vec::new(), vec![0]);
+        for block in grid.iter_blocks() {
+            let layout = BlockLayout { element_type: ElementType::Integer32, row_length: 15, row_count: 20 };
+            let mut buffer = Vec::new();
+            stored.extend(encoder.encode_block(grid.gather_block(block, &array, &mut buffer), layout, Effort::Fast));
+            offsets.push(stored.len() as u32);
+        }
+        let mut group = GroupRead::new(&grid, 0, &offsets);
+        group.add_part((0, 0), vec![StridedSpan::new_contiguous(0, array.len() as u64)]);
+        let decode = |stored: Vec<u8>| {
+            let mut results = [vec![Vec::new()]];
+            group
+                .decode_parts(1, &mut PartQueue::new(vec![stored.into()]), &mut results)
+                .map(|_| results[0][0].concat())
+        };
+        assert_eq!(decode(stored.clone()), Ok(array.clone()));
+        let mut error_count = 0;
+        for index in 0..stored.len() {
+            let mut damaged = stored.clone();
+            damaged[index] ^= 1 << (index % 8);
+            match decode(damaged) {
+                Err(Error::Corrupt(_)) => error_count += 1,
+                result => assert_eq!(result, Ok(array.clone()), "index={index}"),
+            }
+        }
+        assert!(error_count > stored.len() / 2, "error_count={error_count}");
+    }
+}
