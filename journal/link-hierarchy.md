@@ -59,3 +59,36 @@ sooner. This also removes a system call from every prompt transfer. It was not m
 
 Every poll of a connection also locked the list of those that wait for a probe. That future is now polled only after its wakeup.
 On 16 cores the schedule now has about 3% of the server's samples, and waits for locks are a few percent of the context switches.
+
+## Results
+
+Three alternating runs on an idle 32-core EPYC, without cross-crate LTO, against a420509b. The order, the window and the lock were
+changed together; the table above separates the first two, and the third cannot matter there.
+
+| `server_ingest`, 8,000 connections: GB/s (CPU s/GB) | before | after | bare loop | share |
+|---|---|---|---|---|
+| stores on 16 cores | 6.9 to 7.3 (1.31) | 13.9 to 14.0 (1.03) | 18.5 to 20.5 (0.79) | 72% |
+| fetches on 16 cores | 6.9 to 7.1 (1.48) | 10.2 to 11.2 (1.25) | 20.5 to 20.8 (0.72) | 53% |
+| stores on 3 cores | 3.9 to 4.4 (0.66) | 4.3 to 4.6 (0.67) | 5.2 to 5.8 (0.54) | 79% |
+| stores of 1008 KiB on 16 cores, with the limits of the format raised | | 9.8 to 10.5 (0.62) | | |
+
+The senders of `server_ingest` had computed two parities for each fragment. They now share stripes of 16+2, on both sides of the table.
+
+| limited links, in the same runs | first checkpoint | second | restart |
+|---|---|---|---|
+| 20 servers, 12 hosts | 92% to 93% | 93% to 95% | 80% to 83% |
+| 36 servers, 44 hosts | 75% to 86% | 89% to 90% | 75% to 80% |
+
+Two such pools ran at once, on 16 cores each. 0.5.0 restarted the first at 72% to 85% in other runs, so the restart shows no gain.
+
+## Open
+
+- **The target of 85% of the bare loop is missed.** Stores now keep 14 of 16 cores busy. Of the server's samples, the copy has 21% to 28%,
+  the checksum 9%, and sending grants and receipts 11% to 22%, which on loopback includes waking the client.
+- **Fragments of 1008 KiB cost 40% less processor time, but are slower**, with ten cores idle. I did not find what limits them. The largest
+  window holds only 64 of them. Socket buffers that fit one gave 9.3 against 7.7 GB/s, in one run on a disturbed machine.
+- **Several fragments per grant** were not built. A rank of the main job has about one fragment outstanding at a server, so there would be
+  nothing to combine unless it kept several stripes of one group in flight.
+- Of a fetch's samples, 45% are in the kernel's send. The server still waits for the runtime's timer lock, because each paced reply polls its socket.
+- On that disturbed machine, a larger or smaller bound of the window, fewer unread bytes per target, more concurrent payloads per target
+  and more frequent polls of the runtime's I/O driver showed no gain.

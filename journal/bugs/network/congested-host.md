@@ -11,17 +11,23 @@ packets. Each lost packet then made a process dial again, or ask another server 
 because its kernel acknowledges a probe, and a lossy link without a queue has prompt starts. All late grants count against such a host's window.
 Its waiting connections are told so, spread over time, and their sessions then poll the map every 4 s.
 
-**What failed.** Single runs:
+**What failed.** Each figure is one run:
 
 | change | failed processes |
 |---|---|
 | loss known only from payloads that stall with a gap; most payloads never began to arrive | 113 |
 | and from retransmitted probes; but expiries kept the queue empty, so no timer ran and nothing was probed | 96 |
 | a timer from four grants on, and probes of the waiting connections | 24 |
-| and a window of at least 64 KiB, and progress reports while only the host's window holds a transfer back | 4 |
+| and a window of at least 64 KiB, and progress reports while only the host's window holds a transfer back | 4; 5 |
+| and rare map polls | 0 |
+| and a fixed window of 32 KiB instead, which drops a third fewer packets | 1; 1; 0 |
 
 A retransmission is no evidence by itself: busy processes on loopback caused them too, and their host was taken for congested. The probe must still be unacknowledged after 0.3 s.
 
 **Cost.** While its host is congested, a session learns of a new map up to 4 s later.
 
-**Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`.
+**Open.** The link still drops over a third of its packets, because every payload starts with a burst of ten. About one process in 600
+then hears nothing for its timeout. A connection whose granted payload has not begun to arrive gets no progress reports, which is the
+probable cause. The case takes about 210 s, because many fragments are stored twice.
+
+**Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`, which is expected to fail in some runs.
