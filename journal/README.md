@@ -121,6 +121,7 @@ current ones.
 
 ## Interfaces
 
+- [host-programs](host-programs.md): thread stacks, shared connections, names with several addresses, name lookups and old kernels.
 - [array-api](array-api.md): default chunk shapes, array names and read retries.
 - [rollback-races](rollback-races.md): why a rollback cannot leave an array without a name.
 - [checkpoint-layer](checkpoint-layer.md): atomic checkpoints of named variables, fencing and retention.

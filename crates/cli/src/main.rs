@@ -4,6 +4,7 @@
 
 mod commands;
 mod context;
+mod host_list;
 mod output;
 mod server_list;
 mod signals;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -11,6 +11,11 @@ use anyhow::{Context as _, Result, ensure};
 use encoding_rs_io::DecodeReaderBytes;
 use epochstore_client::NewServer;
 use epochstore_server::DEFAULT_PORT;
+
+use crate::host_list::{expand_ranges, find_ranges, split_host_list};
+
+/// A lower port after a host name is more likely the process count of an MPI host list.
+const NAMED_PORT_MIN: u16 = 1025;
 
 /// `HOST[:PORT][@FAULT_DOMAIN]`. An IPv6 address is in brackets.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +56,44 @@ impl FromStr for ServerSpecification {
     }
 }
 
+/// Comma-separated servers, whose addresses may have Slurm's ranges: `n[01-20,31]:7400@rack1`.
+#[derive(Clone, Debug)]
+pub struct ServerList(Vec<ServerSpecification>);
+
+impl FromStr for ServerList {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(Self(split_host_list(text).map(expand_servers).collect::<Result<Vec<_>>>()?.concat()))
+    }
+}
+
+pub fn join_server_lists(lists: Vec<ServerList>) -> Vec<ServerSpecification> {
+    lists.into_iter().flat_map(|list| list.0).collect()
+}
+
+fn expand_servers(pattern: &str) -> Result<Vec<ServerSpecification>> {
+    let (addresses, fault_domain) = pattern.split_at(pattern.find('@').unwrap_or(pattern.len()));
+    let addresses = expand_ranges(addresses)?;
+    ensure!(
+        addresses.len() == 1 || find_ranges(fault_domain).is_none(),
+        "the fault domain in {pattern:?} cannot have a range; write one entry per fault domain"
+    );
+    addresses.iter().map(|address| format!("{address}{fault_domain}").parse()).collect()
+}
+
+/// Refuses MPICH's `HOST:PROCESS_COUNT`.
+pub fn check_ports(servers: &[ServerSpecification]) -> Result<()> {
+    for server in servers.iter().filter(|server| server.get_listen_address().ip().is_unspecified()) {
+        ensure!(
+            server.port >= NAMED_PORT_MIN,
+            "{} looks like a process count of an MPI host list; omit it, or pass --allow-low-ports if it is a port",
+            server.get_address()
+        );
+    }
+    Ok(())
+}
+
 impl ServerSpecification {
     pub fn get_address(&self) -> String {
         format!("{}:{}", self.host, self.port)
@@ -60,11 +103,11 @@ impl ServerSpecification {
         NewServer { address: self.get_address(), fault_domain: self.fault_domain.clone() }
     }
 
-    /// A server with an IP address binds only that address. One with a host name binds all IPv4 interfaces.
+    /// A server with an IP address binds only that address. One with a host name binds all interfaces, of IPv4 and IPv6.
     pub fn get_listen_address(&self) -> SocketAddr {
         let is_loopback = self.host.eq_ignore_ascii_case("localhost");
-        let interface = if is_loopback { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        self.get_address().parse().unwrap_or(SocketAddr::new(IpAddr::V4(interface), self.port))
+        let interface: IpAddr = if is_loopback { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        self.get_address().parse().unwrap_or(SocketAddr::new(interface, self.port))
     }
 }
 
@@ -100,7 +143,7 @@ fn parse_server_list(input: impl Read) -> Result<Vec<ServerSpecification>> {
     for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
         let entry = strip_comment(line).trim();
         if !entry.is_empty() {
-            servers.push(entry.parse().with_context(|| format!("line {}", index + 1))?);
+            servers.extend(expand_servers(entry).with_context(|| format!("line {}", index + 1))?);
         }
     }
     ensure!(!servers.is_empty(), "the file lists no server");
@@ -121,7 +164,7 @@ mod tests {
     #[test]
     fn server_specifications_have_defaults_and_are_validated() {
         for (text, address, fault_domain, listen) in [
-            ("store1", "store1:7400", "store1", "0.0.0.0:7400"),
+            ("store1", "store1:7400", "store1", "[::]:7400"),
             ("127.0.0.2:9@rack-a", "127.0.0.2:9", "rack-a", "127.0.0.2:9"),
             ("[::1]", "[::1]:7400", "[::1]", "[::1]:7400"),
             ("localhost:9@", "localhost:9", "", "127.0.0.1:9"),
@@ -133,6 +176,25 @@ mod tests {
         for text in ["", ":9", "node:0", "node:65536", "node:x", "::1", "a b", "node@a\nb"] {
             assert!(text.parse::<ServerSpecification>().is_err(), "{text:?}");
         }
+    }
+
+    #[test]
+    fn ranges_are_expanded_and_process_counts_are_refused() {
+        let parse_list = |text: &str| text.parse::<ServerList>().map(|list| list.0);
+        for (text, expected) in [
+            ("n[08-10,2]:9@r,m", "n08:9@r,n09:9@r,n10:9@r,n2:9@r,m"),
+            ("r[1-2]n[9-10],[::1]:9", "r1n9,r1n10,r2n9,r2n10,[::1]:9"),
+            ("10.0.0.[1-2]", "10.0.0.1,10.0.0.2"),
+        ] {
+            let expected: Vec<ServerSpecification> = expected.split(',').map(|entry| entry.parse().unwrap()).collect();
+            assert_eq!(parse_list(text).unwrap(), expected);
+        }
+        for text in ["n[]", "n[2-1]", "n[1-]", "n[a-b]", "n[1-2", "n[0-4294967295]", "n[1-4]@r[1-2]"] {
+            assert!(parse_list(text).is_err(), "{text:?}");
+        }
+        assert_eq!(parse_server_list(&b"n[1-3]@r\n"[..]).unwrap(), parse_list("n1@r,n2@r,n3@r").unwrap());
+        assert!(check_ports(&parse_list("n1:64").unwrap()).is_err());
+        check_ports(&parse_list("n1,n2:7500,10.0.0.1:64").unwrap()).unwrap();
     }
 
     #[test]

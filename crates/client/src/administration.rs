@@ -47,16 +47,20 @@ impl Pool {
         let request = Request::Pool(PoolRequest::Format { servers, group_count });
         let connector = Connector::for_any_server(credential);
         let mut timer = RetryTimer::new(timeout);
+        let mut cause = "it does not answer; check that it runs, and that no firewall drops TCP to its port".to_owned();
         let attempts = async {
             loop {
                 match connector.send_request(&address, &request, Payload::new()).await.map_err(Error::from) {
-                    Err(Error::Unavailable(_)) if timer.wait_for_retry().await => {}
+                    Err(Error::Unavailable(reason)) if timer.wait_for_retry().await => cause = reason,
                     result => return result.map(drop),
                 }
             }
         };
-        tokio::time::timeout(timeout, attempts).await.unwrap_or_else(|_| {
-            Err(Error::OutcomeUnknown(format!("server {address} did not format the pool within timeout={timeout:?}")))
+        let result = tokio::time::timeout(timeout, attempts).await;
+        result.unwrap_or_else(|_| {
+            Err(Error::OutcomeUnknown(format!(
+                "server {address} did not format the pool within timeout={timeout:?}: {cause}"
+            )))
         })
     }
 

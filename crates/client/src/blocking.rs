@@ -1,12 +1,14 @@
 //! Calls the asynchronous API from synchronous code.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use epochstore_session::SessionOptions;
-use epochstore_transport::PoolFile;
+use epochstore_transport::{PoolFile, raise_open_file_limit};
+use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
+use crate::pool::SharedPool;
 use crate::{Pool, Result, start_runtime};
 
 /// A handle together with the runtime that drives its connections. Any number of threads can call it at once, but not
@@ -29,6 +31,17 @@ pub struct Blocking<T> {
     runtime: Arc<Runtime>,
 }
 
+/// A connection of [`Blocking::connect_shared`]. It ends with its last handle.
+struct SharedConnection {
+    pool_file: PoolFile,
+    options: SessionOptions,
+    thread_count: usize,
+    pool: Weak<SharedPool>,
+    runtime: Weak<Runtime>,
+}
+
+static SHARED_CONNECTIONS: Mutex<Vec<SharedConnection>> = Mutex::new(Vec::new());
+
 impl Blocking<Pool> {
     /// Starts a runtime with one background thread and connects to a pool.
     pub fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
@@ -40,6 +53,36 @@ impl Blocking<Pool> {
         let runtime = start_runtime(thread_count, |_| {})?;
         let handle = runtime.block_on(Pool::connect_with(pool_file, options))?;
         Ok(Self { handle, runtime: Arc::new(runtime) })
+    }
+
+    /// Like [`Self::connect_with_threads`], but returns the open connection of an earlier call with equal arguments. A forked
+    /// child must not call it if its parent has.
+    pub fn connect_shared(pool_file: PoolFile, options: SessionOptions, thread_count: usize) -> Result<Self> {
+        raise_open_file_limit();
+        let find_connection = |connections: &[SharedConnection]| {
+            let is_equal = |other: &&SharedConnection| {
+                (&other.pool_file.servers, &other.options, other.thread_count)
+                    == (&pool_file.servers, &options, thread_count)
+                    && other.pool_file.credential.is_copy_of(&pool_file.credential)
+            };
+            connections.iter().filter(is_equal).find_map(|connection| {
+                let runtime = connection.runtime.upgrade()?;
+                Some(Self { handle: Pool { shared: connection.pool.upgrade()? }, runtime })
+            })
+        };
+        if let Some(existing) = find_connection(&SHARED_CONNECTIONS.lock()) {
+            return Ok(existing);
+        }
+        // The lock is not held meanwhile, so that a pool that is down delays no other call.
+        let connected = Self::connect_with_threads(pool_file.clone(), options.clone(), thread_count)?;
+        let mut connections = SHARED_CONNECTIONS.lock();
+        if let Some(existing) = find_connection(&connections) {
+            return Ok(existing);
+        }
+        connections.retain(|connection| connection.runtime.strong_count() > 0);
+        let (pool, runtime) = (Arc::downgrade(&connected.handle.shared), Arc::downgrade(&connected.runtime));
+        connections.push(SharedConnection { pool_file, options, thread_count, pool, runtime });
+        Ok(connected)
     }
 }
 

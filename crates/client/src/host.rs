@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 
+use epochstore_transport::{create_thread_builder, get_thread_stack_bytes};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{Error, Result};
@@ -12,8 +13,6 @@ use crate::{Error, Result};
 /// Has room for the `fenv_t` of every Linux architecture.
 type FloatEnvironment = [u64; 8];
 
-/// `FE_DFL_ENV` of glibc and musl: no traps, no flags, and rounding to nearest.
-const DEFAULT_FLOAT_ENVIRONMENT: *const FloatEnvironment = std::ptr::without_provenance(usize::MAX);
 /// A fault raises these in the thread that caused it. Blocking them would bypass the host's crash handlers.
 const FAULT_SIGNALS: [c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS];
@@ -23,6 +22,22 @@ const THREAD_COUNT_MAX: usize = 256;
 unsafe extern "C" {
     fn fegetenv(environment: *mut FloatEnvironment) -> c_int;
     fn fesetenv(environment: *const FloatEnvironment) -> c_int;
+}
+
+/// Returns `FE_DFL_ENV`: no traps, no flags, and rounding to nearest.
+#[cfg(not(all(target_env = "gnu", any(target_arch = "powerpc", target_arch = "powerpc64"))))]
+fn get_default_float_environment() -> *const FloatEnvironment {
+    std::ptr::without_provenance(usize::MAX)
+}
+
+/// Returns `FE_DFL_ENV`, which is the address of a constant here.
+#[cfg(all(target_env = "gnu", any(target_arch = "powerpc", target_arch = "powerpc64")))]
+fn get_default_float_environment() -> *const FloatEnvironment {
+    #[link(name = "m")]
+    unsafe extern "C" {
+        static __fe_dfl_env: f64;
+    }
+    (&raw const __fe_dfl_env).cast()
 }
 
 /// Gives this thread the default floating-point environment, which Rust code requires. Dropping it restores the host
@@ -40,7 +55,7 @@ impl HostStateGuard {
         // SAFETY: the buffer holds an `fenv_t`, and the address of `errno` is valid in this thread.
         let errno = unsafe {
             fegetenv(&raw mut float_environment);
-            fesetenv(DEFAULT_FLOAT_ENVIRONMENT);
+            fesetenv(get_default_float_environment());
             *libc::__errno_location()
         };
         Self { float_environment, errno, _not_send: PhantomData }
@@ -89,8 +104,12 @@ pub fn start_runtime(worker_count: usize, configure: impl FnOnce(&mut Builder)) 
     // A thread inherits both from the thread that starts it.
     let _guards = (HostStateGuard::save_state(), SignalMaskGuard::block_signals());
     let mut builder = Builder::new_multi_thread();
+    builder.thread_stack_size(get_thread_stack_bytes());
     configure(builder.worker_threads(worker_count).thread_name("epochstore").enable_all());
-    builder.build().map_err(|error| Error::Io(format!("cannot start the client's threads: {error}")))
+    let describe_error = |error| Error::Io(format!("cannot start the client's threads: {error}"));
+    // Tokio panics if it cannot start its first thread.
+    let _ = create_thread_builder("epochstore").spawn(|| ()).map_err(describe_error)?.join();
+    builder.build().map_err(describe_error)
 }
 
 /// Returns whether this thread can no longer use a runtime. That is so in `atexit` handlers and static destructors.
@@ -103,7 +122,7 @@ pub fn run_on_new_thread<T: Send>(body: impl FnOnce() -> T + Send) -> Result<T> 
     std::thread::scope(|scope| {
         let thread = {
             let _guards = (HostStateGuard::save_state(), SignalMaskGuard::block_signals());
-            std::thread::Builder::new().spawn_scoped(scope, body)
+            create_thread_builder("epochstore").spawn_scoped(scope, body)
         };
         let thread = thread.map_err(|error| Error::Io(format!("cannot start a thread: {error}")))?;
         Ok(thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload)))

@@ -9,7 +9,7 @@ use epochstore_dataset::renew_exit_handler;
 use epochstore_files::{File, FileError};
 
 use crate::handles::{list_unsynced_files, may_have_unsynced_files};
-use crate::status::{EPOCHSTORE_ERROR_IO, Failure, Result};
+use crate::status::Result;
 
 thread_local! {
     // These have no destructor, so they outlive the thread's other variables. If one is set during the exit, a signal
@@ -48,17 +48,16 @@ impl<F: FnOnce() -> Result<()>> CallBody<F> {
     }
 }
 
+/// Returns whether a signal handler has interrupted a call of this thread, which may hold any lock, also the allocator's.
+pub(crate) fn is_call_interrupted() -> bool {
+    IS_IN_CALL.get()
+}
+
 /// Runs the body of an exported function on this thread, or on a new one if this thread can no longer use a runtime.
 pub(crate) fn run_body(body: impl FnOnce() -> Result<()>) -> Result<()> {
-    let (call, body) = (FlagGuard::set_flag(&IS_IN_CALL), CallBody(body));
-    let result = match (are_thread_locals_destroyed(), call.was_set) {
-        (false, _) => body.run_body(),
-        (true, false) => run_on_new_thread(move || body.run_body())?,
-        (true, true) => Err(Failure {
-            code: EPOCHSTORE_ERROR_IO,
-            message: "exit() has interrupted another call of this thread".into(),
-        }),
-    };
+    let (_call, body) = (FlagGuard::set_flag(&IS_IN_CALL), CallBody(body));
+    let result =
+        if are_thread_locals_destroyed() { run_on_new_thread(move || body.run_body())? } else { body.run_body() };
     renew_exit_handler();
     result
 }

@@ -99,14 +99,14 @@ fn convert_options(options: Options) -> Result<(SessionOptions, usize)> {
     Ok((session, thread_count))
 }
 
-/// Connects to the pool of the pool file at `path`, by default that of EPOCHSTORE_POOL.
+/// Returns the process's connection to the pool of the pool file at `path`, by default that of EPOCHSTORE_POOL.
 pub(crate) fn connect_pool(path: Option<&str>, options: Options) -> Result<Blocking<Pool>> {
     let path = path.map(PathBuf::from).or_else(|| std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from));
     let path = path.ok_or_else(|| reject_argument("no pool_file is given, and EPOCHSTORE_POOL is not set"))?;
     let (pool_file, (options, thread_count)) =
         (PoolFile::load(&path).map_err(epochstore_client::Error::from)?, convert_options(options)?);
     claim_process();
-    Ok(Blocking::connect_with_threads(pool_file, options, thread_count)?)
+    Ok(Blocking::connect_shared(pool_file, options, thread_count)?)
 }
 
 /// Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use epochstore_client::{Error, HostStateGuard};
 
-use crate::exit::run_body;
+use crate::exit::{is_call_interrupted, run_body};
 
 /// Success. The values of the codes never change.
 pub const EPOCHSTORE_OK: c_int = 0;
@@ -93,6 +93,9 @@ pub(crate) fn reject_argument(message: impl Into<String>) -> Failure {
 
 /// Runs the body of an exported function, and converts its result or panic to a code and a message.
 pub(crate) fn run_call(body: impl FnOnce() -> Result<()>) -> c_int {
+    if is_call_interrupted() {
+        return EPOCHSTORE_ERROR_IO;
+    }
     let _host_state = HostStateGuard::save_state();
     let result = catch_unwind(AssertUnwindSafe(|| check_process().and_then(|()| run_body(body))));
     match result.unwrap_or_else(|payload| Err(describe_panic(&*payload))) {
@@ -140,6 +143,11 @@ fn store_message(mut message: CString) {
 /// Returns the message of this thread's last failed call. It is never NULL, and valid until the thread's next failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_get_error_message() -> *const c_char {
+    // Every call fails in this state, without storing a message.
+    if is_call_interrupted() {
+        return c"a signal handler or its exit() has interrupted another call of this thread; set a flag in the handler instead"
+            .as_ptr();
+    }
     access_message(|stored| stored.borrow().as_ptr())
 }
 

@@ -13,7 +13,7 @@ use epochstore_protocol::{
     ClockReading, Incarnation, MapVersion, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold,
     encode, get_monotonic_time,
 };
-use epochstore_transport::resolve_address;
+use epochstore_transport::{confirm_address, resolve_host};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,7 @@ pub(crate) enum Body {
 
 pub(crate) struct DatagramSocket {
     socket: UdpSocket,
+    is_ipv4: bool,
     /// By the nonce of each live `Probe`.
     probes: Mutex<HashMap<u64, ProbeState>>,
 }
@@ -94,7 +95,17 @@ pub(crate) struct ProbeAnswer {
 
 impl DatagramSocket {
     pub fn new(socket: UdpSocket) -> Self {
-        Self { socket, probes: Mutex::default() }
+        let is_ipv4 = socket.local_addr().is_ok_and(|address| address.is_ipv4());
+        Self { socket, is_ipv4, probes: Mutex::default() }
+    }
+
+    /// Returns `None` if this socket cannot reach `address`. A dual-stack socket reaches an IPv4 host under its mapped address.
+    fn convert_destination(&self, address: SocketAddr) -> Option<SocketAddr> {
+        match address {
+            SocketAddr::V4(address) if !self.is_ipv4 => Some((address.ip().to_ipv6_mapped(), address.port()).into()),
+            SocketAddr::V6(_) if self.is_ipv4 => None,
+            _ => Some(address),
+        }
     }
 
     /// A datagram that cannot be sent counts as lost.
@@ -188,17 +199,12 @@ pub(crate) fn send_to_all<'a>(node: &Arc<Node>, addresses: impl IntoIterator<Ite
 
 /// A datagram to a host that cannot be resolved counts as lost.
 async fn resolve_and_send(node: &Node, address: &str, bytes: &[u8]) {
-    let resolved = resolve_address(address).await.unwrap_or_default();
-    if let Some(destination) = choose_destination(node.options.bind_address, &resolved) {
+    let host = resolve_host(address).await.unwrap_or_default();
+    let convert = |&address: &SocketAddr| node.socket.convert_destination(address);
+    // Until one of a name's addresses has answered, any of them may be the only one that works.
+    let is_known = host.is_first_current && host.addresses.first().and_then(convert).is_some();
+    for destination in host.addresses.iter().filter_map(convert).take(if is_known { 1 } else { usize::MAX }) {
         node.socket.send_bytes(bytes, destination);
-    }
-}
-
-/// Prefers the family of `bind_address`. A dual-stack socket reaches an IPv4 host under its mapped address.
-fn choose_destination(bind_address: SocketAddr, resolved: &[SocketAddr]) -> Option<SocketAddr> {
-    match (resolved.iter().find(|address| address.is_ipv4() == bind_address.is_ipv4()), resolved.first()?) {
-        (None, SocketAddr::V4(address)) => Some((address.ip().to_ipv6_mapped(), address.port()).into()),
-        (address, _) => address.copied(),
     }
 }
 
@@ -246,6 +252,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::LeaderQuery => send_acknowledgment(source, 0, None),
         Body::Acknowledgment { nonce, origin: Some(origin), .. } => send_acknowledgment(origin, nonce, None),
         Body::Acknowledgment { nonce, origin: None, grant } => {
+            confirm_address(&sender, source);
             if let Some(probe) = node.socket.probes.lock().get_mut(&nonce) {
                 if let Some(grant) = grant {
                     let has_same_revocations = access_lease::handle_grant(node, probe.creation_time, grant);

@@ -14,7 +14,7 @@ use epochstore_transport::Connector;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::datagram::{Body, send_datagram};
+use crate::datagram::{Body, Probe, send_datagram};
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
@@ -23,6 +23,8 @@ use crate::{Caller, PoolState};
 /// Upper bound of the connections that are open at once.
 const INSPECTION_COUNT_MAX: usize = 128;
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+const PING_COUNT: usize = 50;
 
 /// What a server's data directories say about its pool, apart from the node's own files.
 #[derive(Clone, Debug, Default)]
@@ -69,12 +71,15 @@ pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group
 }
 
 /// Returns `None` only if every server has answered, because a silent one may hold an existing pool.
-async fn find_formatted_server(node: &Node, addresses: &[String]) -> Result<Option<String>> {
+async fn find_formatted_server(node: &Arc<Node>, addresses: &[String]) -> Result<Option<String>> {
     let inspect_server = |address: String| async move {
         let request = PeerRequest::Inspect { address: address.clone() };
         // Unlike a refused handshake, the answer of a server with another address is a final error.
         let connector = Connector::for_any_server(node.options.credential.clone());
         let is_formatted: bool = call_peer(&connector, &address, &request, STEP_TIMEOUT).await?;
+        if !is_formatted {
+            check_datagrams(node, &address).await?;
+        }
         Ok(is_formatted.then_some(address))
     };
     let mut inspections = stream::iter(addresses.to_vec()).map(inspect_server).buffer_unordered(INSPECTION_COUNT_MAX);
@@ -91,6 +96,22 @@ async fn find_formatted_server(node: &Node, addresses: &[String]) -> Result<Opti
         }
     }
     result
+}
+
+/// Fails if the server at `address`, which accepts connections, answers no ping. The pool would never serve.
+async fn check_datagrams(node: &Arc<Node>, address: &str) -> Result<()> {
+    let probe = Probe::new(node);
+    for _ in 0..PING_COUNT {
+        probe.send_ping(address);
+        if tokio::time::timeout(PING_INTERVAL, probe.wait_for_acknowledgment()).await.is_ok() {
+            return Ok(());
+        }
+    }
+    Err(Error::InvalidArgument(format!(
+        "server {address} accepts TCP connections from server {}, but has answered none of its {PING_COUNT} UDP pings; \
+         allow UDP on the servers' port in every firewall between them",
+        node.get_address()
+    )))
 }
 
 fn convert_error(error: Error) -> Error {

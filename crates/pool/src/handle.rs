@@ -1,6 +1,6 @@
 //! The public handle, which starts the control thread and passes calls to it.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -11,7 +11,7 @@ use epochstore_protocol::{
     Catalog, CatalogUsage, Error, HistoryStamp, MapVersion, PoolMap, PoolReply, PoolRequest, ReplicaSummary, Result,
     ServerInstance, SharedClock, SlowEvidence, UpdateAttempt, decode,
 };
-use epochstore_transport::Credential;
+use epochstore_transport::{Credential, bind_datagram_socket};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
@@ -94,8 +94,7 @@ impl PoolNode {
         let publication = registration::load_publication(&options)?;
         let bind_address = options.bind_address;
         let convert_socket_error = move |error| Error::Io(format!("UDP socket {bind_address}: {error}"));
-        let socket = UdpSocket::bind(bind_address).map_err(convert_socket_error)?;
-        socket.set_nonblocking(true).map_err(convert_socket_error)?;
+        let socket = bind_datagram_socket(bind_address).map_err(convert_socket_error)?;
         let receiver = socket.try_clone().map_err(convert_socket_error)?;
 
         let convert_thread_error = |error| Error::Io(format!("cannot start the control thread: {error}"));

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use std::{panic, process, ptr};
 
 use epochstore_client::{Error, HostStateGuard, Result};
+use epochstore_transport::create_thread_builder;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
@@ -188,7 +189,7 @@ fn run_signal_handlers<T: Send>(
     };
     // SAFETY: the thread is joined below, also after a panic, except in a forked child, where it does not exist.
     // `thread::scope` would wait for it forever there.
-    let poller = unsafe { thread::Builder::new().name("epochstore".into()).spawn_unchecked(poll_future) };
+    let poller = unsafe { create_thread_builder("epochstore").spawn_unchecked(poll_future) };
     let process_id = process::id();
     // Attaching fails only in a daemon thread while the interpreter exits.
     let handler_result = panic::catch_unwind(|| Python::try_attach(|py| py.check_signals()).transpose());

@@ -10,7 +10,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::config::{ServerConfig, parse_size};
+use crate::config::{ServerConfig, check_directory_syntax, parse_size};
 use crate::log_queue::LogQueue;
 use crate::process::run_server;
 
@@ -125,5 +125,6 @@ fn build_config(arguments: ServerArguments) -> Result<ServerConfig> {
     config.capacity = arguments.capacity.or(config.capacity);
     config.index_memory = arguments.index_memory.or(config.index_memory);
     config.metrics_listen = arguments.metrics_listen.unwrap_or(config.metrics_listen);
+    config.directories.iter().try_for_each(|path| check_directory_syntax(path))?;
     Ok(config)
 }

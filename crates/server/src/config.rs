@@ -70,6 +70,21 @@ fn is_same_directory(left: &Path, right: &Path) -> bool {
     left.canonicalize().is_ok_and(|left| right.canonicalize().is_ok_and(|right| left == right))
 }
 
+/// Refuses shell or list syntax in the part of a data directory's `path` that a server would create.
+pub fn check_directory_syntax(path: &Path) -> Result<()> {
+    let new_ancestors = path.ancestors().take_while(|ancestor| !ancestor.exists());
+    for (index, name) in new_ancestors.filter_map(Path::file_name).map(|name| name.to_string_lossy()).enumerate() {
+        let is_list = index > 0 && name.ends_with([':', ' ']);
+        if is_list || name.starts_with('~') || name.contains(['$', '`', '*', '?', '{', '}', '[', ']', ',', ';']) {
+            return Err(Error::InvalidArgument(format!(
+                "data directory {path:?} has shell or list syntax in {name:?}, which is not expanded; \
+                 give each directory's literal path separately, or create it first if this is its name"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Parses a byte count such as `4096`, `64k` or `8GiB`. Every unit is a power of 1024.
 pub fn parse_size(text: &str) -> Result<u64> {
     parse_size::Config::new().with_binary().parse_size(text).map_err(|error| {
@@ -220,6 +235,17 @@ impl ServerConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shell_syntax_is_refused_unless_the_directory_exists() {
+        let base = tempfile::tempdir().unwrap();
+        for name in ["~/a", "$HOME/a", "disk{0..3}", "disk*", "disk[0-3]/a", "a,b", "a:/b", "a /b"] {
+            let path = base.path().join(name);
+            assert!(check_directory_syntax(&path).is_err(), "{name}");
+            std::fs::create_dir_all(&path).unwrap();
+            check_directory_syntax(&path.join("pci-0:1 new~")).unwrap();
+        }
+    }
 
     fn load_text(text: &str) -> (tempfile::TempDir, Result<ServerConfig>) {
         let directory = tempfile::tempdir().unwrap();

@@ -28,4 +28,4 @@ mod upgrade;
 mod view;
 
 pub use command::{ServerArguments, run_server_command};
-pub use config::{DEFAULT_PORT, ServerConfig, TARGET_COUNT_MAX, parse_size};
+pub use config::{DEFAULT_PORT, ServerConfig, TARGET_COUNT_MAX, check_directory_syntax, parse_size};

@@ -8,6 +8,7 @@ use epochstore_pool::PoolNode;
 use epochstore_protocol::{
     Epoch, Error, GroupId, MAP_WAIT_TIMEOUT, MapVersion, PoolMap, Response, Result, ServerInstance,
 };
+use epochstore_transport::get_known_addresses;
 use tokio::sync::watch;
 
 /// Shares one [`Placement`] per map version among the tasks of the data runtime.
@@ -68,7 +69,13 @@ impl PoolView {
     pub(crate) fn build_map_response(&self, known_version: MapVersion) -> Response {
         let delta = self.get_placement().get_map().compute_delta(known_version);
         let (pool_time, wall_time) = (self.node.get_clock().get_time(), self.node.get_clock().estimate_wall_time());
-        Response::Map { delta, clock: Epoch::from_unix_time(pool_time), wall_time: wall_time.unwrap_or(pool_time) }
+        let mut host_addresses =
+            Vec::from_iter(delta.servers.iter().map(|(_, entry)| get_known_addresses(&entry.address)));
+        if host_addresses.iter().all(Vec::is_empty) {
+            host_addresses.clear();
+        }
+        let (clock, wall_time) = (Epoch::from_unix_time(pool_time), wall_time.unwrap_or(pool_time));
+        Response::Map { delta, clock, wall_time, host_addresses }
     }
 
     /// Answers `Request::WaitForMap`.

@@ -61,6 +61,7 @@ impl Service for DiscardingServer {
             Request::Fragment { .. } => self.unsynced.lock().push(responder),
             Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
                 responder.send(Ok(Response::Map {
+                    host_addresses: Vec::new(),
                     delta: self.map.compute_delta(known_version),
                     clock: Epoch(1),
                     wall_time: Default::default(),

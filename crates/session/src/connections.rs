@@ -65,6 +65,12 @@ impl DataConnections {
         self.main.take_progress_report() | self.bypass.take_progress_report()
     }
 
+    /// See [`Connector::check_silence`].
+    pub fn check_silence(&self, address: &str) {
+        self.main.check_silence(address);
+        self.bypass.check_silence(address);
+    }
+
     pub fn close_connections(&self, address: &str) {
         self.main.close_connection(address);
         self.bypass.close_connection(address);

@@ -172,6 +172,7 @@ impl Session {
                 self.shared.data_connections.get_unresponsive_time(&entry.address).unwrap_or_default();
             if unresponsive_time >= LAG_TIMEOUT {
                 lagging_servers.push(server);
+                self.shared.data_connections.check_silence(&entry.address);
             }
             if unresponsive_time >= SUSPICION_TIMEOUT
                 && entry.is_reachable()

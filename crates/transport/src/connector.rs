@@ -4,6 +4,7 @@
 //! that never answers delays only the requests that are addressed to it.
 
 mod requests;
+mod silence;
 mod simulated;
 mod tunnel;
 
@@ -97,6 +98,7 @@ struct Connection {
     has_partial_frame: AtomicBool,
     is_closed: AtomicBool,
     closed: Notify,
+    silence: Notify,
 }
 
 struct RequestTable {
@@ -300,6 +302,7 @@ impl Connection {
             has_partial_frame: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             closed: Notify::new(),
+            silence: Notify::new(),
         }
     }
 
@@ -431,6 +434,7 @@ impl ConnectionTask {
             Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.pool, None), stream) => Err(error),
             result = outbox.send_frames(stream, |_| (), || async { stream.writable().await.map_err(convert_io_error) }) => result,
             error = self.dialer.siblings.tunnel_routes.wait_for_proxy_failure(proxy) => Err(error),
+            Err(error) = self.connection.watch_silence(stream) => Err(error),
         }
     }
 

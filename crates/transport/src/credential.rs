@@ -98,6 +98,14 @@ pub struct Credential {
     pub(crate) public_key: Arc<VerifyingKey>,
 }
 
+impl Credential {
+    /// Returns whether both are copies of one credential. It is not for authentication, since its time depends on the secrets.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        (self.claims, self.issuer, self.container_nonce, self.secret.0, &self.public_key)
+            == (other.claims, other.issuer, other.container_nonce, other.secret.0, &other.public_key)
+    }
+}
+
 impl fmt::Debug for Credential {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Credential").field("claims", &self.claims).finish_non_exhaustive()

@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Backoff, Error, Result, Role};
+use futures::stream::{FuturesUnordered, StreamExt};
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::resolver::resolve_address;
-use crate::socket::{convert_io_error, delay_acknowledgments, set_options};
+use crate::resolver::{ResolvedHost, confirm_address, refresh_address, resolve_host};
+use crate::socket::{convert_io_error, delay_acknowledgments, is_retransmission_late, set_options};
 
 /// Long enough for the kernel to back off. Redialling sooner keeps a congested link full of SYNs whose answers come too late.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -21,6 +22,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// intervals that double up to the maximum. That at most doubles the SYNs of a connect that takes several seconds.
 const ATTEMPT_INTERVAL_MIN: Duration = Duration::from_millis(250);
 const ATTEMPT_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// A name's next address is tried after this long without an answer from the earlier ones.
+const ADDRESS_INTERVAL: Duration = Duration::from_millis(150);
+/// A name is looked up after this long without an answer from its hinted addresses. It outlasts two lost SYNs, so that
+/// congestion does not send all ranks to the name server.
+const HINT_TIMEOUT: Duration = Duration::from_millis(3500);
 /// A server's connection fails, and the next message replaces it, once sent bytes are unacknowledged for this long.
 /// Notifications have no replies, so nothing else would notice.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
@@ -43,20 +49,59 @@ pub(crate) fn get_congestion_factor() -> u32 {
 
 /// Connects on behalf of a process whose credential has `role`. Also returns the time before the first attempt.
 pub(crate) async fn connect_address(address: &str, role: Role) -> Result<(TcpStream, Instant)> {
-    let socket_addresses = resolve_address(address).await.map_err(convert_io_error)?;
+    let host = resolve_host(address).await.map_err(convert_io_error)?;
     let connect_time = Instant::now();
-    let connect = timeout(CONNECT_TIMEOUT, connect_stream(&socket_addresses, role)).await;
+    let connect = timeout(CONNECT_TIMEOUT, connect_host(address, &host, role)).await;
     let connect = connect.map_err(|_| Error::Io(format!("no TCP connection within {CONNECT_TIMEOUT:?}")))?;
     let stream = connect.map_err(convert_io_error)?;
     // A connect to a closed local port in the ephemeral range can reach its own socket.
     if stream.local_addr().ok() == stream.peer_addr().ok() {
         return Err(convert_io_error(io::ErrorKind::ConnectionRefused.into()));
     }
+    if let Ok(peer_address) = stream.peer_addr() {
+        confirm_address(address, peer_address);
+    }
     Ok((stream, connect_time))
 }
 
+/// Returns whether no process listens at `address`. A server need not listen on all addresses of its name, so only the
+/// one that has answered counts, or else all must refuse.
+pub async fn is_connection_refused(address: &str) -> bool {
+    let Ok(host) = resolve_host(address).await else { return false };
+    let address_count = if host.has_first_answered { 1 } else { host.addresses.len() };
+    let connect = connect_any_address(&host.addresses[..address_count]).await;
+    connect.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+}
+
+/// Returns whether the path of `stream` works again, while the kernel still waits long for its next retransmission.
+pub(crate) async fn has_path_recovered(stream: &TcpStream) -> bool {
+    let Some(address) = stream.peer_addr().ok().filter(|_| is_retransmission_late(stream)) else { return false };
+    let attempts = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_socket(address));
+    matches!(timeout(CONNECT_TIMEOUT, attempts).await, Ok(Ok(_))) && is_retransmission_late(stream)
+}
+
+/// Falls back from hinted addresses to those of a lookup.
+async fn connect_host(address: &str, host: &ResolvedHost, role: Role) -> io::Result<TcpStream> {
+    let mut connect = pin!(connect_stream(&host.addresses, role));
+    if !host.is_hinted {
+        return connect.await;
+    }
+    let connect_after_lookup = pin!(async {
+        refresh_address(address);
+        connect_stream(&resolve_host(address).await?.addresses, role).await
+    });
+    match timeout(HINT_TIMEOUT * get_congestion_factor(), &mut connect).await {
+        Ok(Ok(stream)) => Ok(stream),
+        Ok(Err(_)) => connect_after_lookup.await,
+        Err(_) => tokio::select! {
+            Ok(stream) = connect => Ok(stream),
+            result = connect_after_lookup => result,
+        },
+    }
+}
+
 async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpStream> {
-    let stream = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_first_address(addresses)).await?;
+    let stream = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_any_address(addresses)).await?;
     if role == Role::Server
         && let Err(error) = SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))
     {
@@ -65,23 +110,36 @@ async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpS
     Ok(stream)
 }
 
-/// Tries `addresses` in order. The options are set before the handshake, which initializes the congestion control.
-async fn connect_first_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
-    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-    for &address in addresses {
-        let connect = async {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            set_options(SockRef::from(&socket))?;
-            delay_acknowledgments(&socket);
-            // The kernel resets that option when the connection is established.
-            socket.connect(address).await.inspect(delay_acknowledgments)
+/// Starts a connect to each of `addresses` in order, and returns the first that succeeds. If all fail, a refusal is
+/// the error, since only that comes from the host.
+async fn connect_any_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let (mut connects, mut remaining) = (FuturesUnordered::new(), addresses.iter());
+    let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    loop {
+        connects.extend(remaining.next().copied().map(connect_socket));
+        let result = match remaining.len() {
+            0 => connects.next().await,
+            _ => match timeout(ADDRESS_INTERVAL * get_congestion_factor(), connects.next()).await {
+                Ok(result) => result,
+                Err(_) => continue,
+            },
         };
-        match connect.await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => last_error = error,
+        match result {
+            Some(Ok(stream)) => return Ok(stream),
+            Some(Err(error)) if failure.kind() != io::ErrorKind::ConnectionRefused => failure = error,
+            Some(Err(_)) => {}
+            None => return Err(failure),
         }
     }
-    Err(last_error)
+}
+
+/// The options are set before the handshake, which initializes the congestion control.
+async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    set_options(SockRef::from(&socket))?;
+    delay_acknowledgments(&socket);
+    // The kernel resets that option when the connection is established.
+    socket.connect(address).await.inspect(delay_acknowledgments)
 }
 
 /// Returns the first result of any attempt. The first attempt is never abandoned, since it may be in a long queue.

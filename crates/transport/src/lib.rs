@@ -28,18 +28,23 @@ mod signature;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod thread;
 mod unread_payload;
 
 pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_response};
 pub use connector::{Connector, Reply, ReplyFuture, SimulatedConnection, SimulatedNetwork, set_simulated_network};
 pub use credential::Credential;
 pub use descriptors::raise_open_file_limit;
+pub use dial::is_connection_refused;
 pub use frame::Payload;
 pub use link::{Link, LinkCounters, LinkSchedule, TrafficClass, TransferAttributes, TransferId};
 pub use payload_queue::PayloadQueue;
 pub use pool_file::{PoolFile, write_private_file};
-pub use resolver::{refresh_address, resolve_address};
+pub use resolver::{
+    ResolvedHost, add_address_hints, confirm_address, get_known_addresses, refresh_address, resolve_host,
+};
 pub use responder::{ReplyObserver, Responder};
 pub use server::{Service, serve};
-pub use socket::{LARGE_PACKET_BYTES, bind_listener, configure_stream};
+pub use socket::{LARGE_PACKET_BYTES, bind_datagram_socket, bind_listener, configure_stream};
+pub use thread::{create_thread_builder, get_thread_stack_bytes};
 pub use unread_payload::UnreadPayload;

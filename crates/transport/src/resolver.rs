@@ -2,16 +2,21 @@
 //!
 //! A name server can take longer than any timeout of a connection or a failure probe. So a lookup runs on its own
 //! thread and outlives the callers that time out, and a known host is used at once while its entry is refreshed.
+//!
+//! A client takes the addresses from the server that sends its map, and looks a host up only if those fail. The handshake
+//! verifies the server, so a wrong address costs only time.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicPtr, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+
+use crate::thread::create_thread_builder;
 
 /// An entry is refreshed when it is used at this age.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
@@ -26,6 +31,9 @@ struct Resolver {
     look_up_host: fn(&str) -> LookupResult,
     /// Bounded by the count of hosts in pool files and maps.
     entries: Mutex<HashMap<String, Arc<Entry>>>,
+    /// The families that have answered for any host with several addresses.
+    has_ipv4_answered: AtomicBool,
+    has_ipv6_answered: AtomicBool,
 }
 
 #[derive(Default)]
@@ -33,28 +41,76 @@ struct Entry {
     /// The last successful result, or else the last failure. `None` while callers must wait for a lookup.
     result: watch::Sender<Option<LookupResult>>,
     state: Mutex<LookupState>,
+    answer: Mutex<Option<Answer>>,
+    /// The hint that the running lookup replaces.
+    failed_hint: Mutex<Option<LookupResult>>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    address: IpAddr,
+    /// Whether the host has not been suspected since.
+    is_current: bool,
 }
 
 #[derive(Default)]
 enum LookupState {
     #[default]
     NotStarted,
+    /// The result is from a server. It is used until it fails.
+    Hinted,
     Running,
     Finished(Instant),
 }
 
-/// Returns the socket addresses of `host:port`. It waits only if this process has never resolved the host.
-pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+/// The socket addresses of `host:port`.
+#[derive(Debug, Default, PartialEq)]
+pub struct ResolvedHost {
+    /// In the order in which to try them.
+    pub addresses: Vec<SocketAddr>,
+    /// Whether the first is the last that has answered.
+    pub has_first_answered: bool,
+    /// Whether that is so, and [`refresh_address`] has not been called since.
+    pub is_first_current: bool,
+    /// Whether they are from [`add_address_hints`].
+    pub is_hinted: bool,
+}
+
+/// Resolves `host:port`. It waits only if this process knows no address of the host.
+pub async fn resolve_host(address: &str) -> io::Result<ResolvedHost> {
     get_resolver().resolve_address(address).await
 }
 
 /// Starts a lookup of the host in `address`, which is about to be used or may have moved.
 pub fn refresh_address(address: &str) {
-    if address.parse::<SocketAddr>().is_err()
-        && let Ok((host, _)) = split_address(address)
+    if let Some(host) = find_host_name(address)
+        && let Some(answer) = &mut *get_resolver().refresh_entry(host, FAILED_ENTRY_LIFETIME, true).answer.lock()
     {
-        get_resolver().refresh_entry(host, FAILED_ENTRY_LIFETIME);
+        answer.is_current = false;
     }
+}
+
+/// Records that the host in `address` has answered from `source`, which is then tried first.
+pub fn confirm_address(address: &str, source: SocketAddr) {
+    if let Some(host) = find_host_name(address) {
+        get_resolver().confirm_address(host, source.ip().to_canonical());
+    }
+}
+
+/// Returns the cached addresses of the host name in `address`, as hints for another process. It starts no lookup.
+pub fn get_known_addresses(address: &str) -> Vec<IpAddr> {
+    let entry = find_host_name(address).and_then(|host| get_resolver().find_entry(host));
+    // A scope id has a meaning only on this host.
+    let is_unscoped = |address: &SocketAddr| !matches!(address, SocketAddr::V6(address) if address.scope_id() != 0);
+    entry.map_or_else(Vec::new, |entry| {
+        entry.list_addresses().into_iter().filter(is_unscoped).map(|address| address.ip()).collect()
+    })
+}
+
+/// Takes a server's addresses of the hosts in `hints`, each a `host:port`, in place of lookups. It takes none if the server
+/// resolves a name differently than this process has.
+pub fn add_address_hints(hints: &[(&str, &[IpAddr])]) {
+    get_resolver().add_hints(hints);
 }
 
 /// A forked child gets a new resolver, because it lacks the threads that hold its parent's locks and lookups.
@@ -79,17 +135,23 @@ fn split_address(address: &str) -> io::Result<(&str, u16)> {
     parts.ok_or_else(|| io::Error::other(format!("address {address:?} is not of the form host:port")))
 }
 
+/// Returns `None` for an IP address.
+fn find_host_name(address: &str) -> Option<&str> {
+    split_address(address).ok().filter(|_| address.parse::<SocketAddr>().is_err()).map(|(host, _)| host)
+}
+
 impl Resolver {
     fn new(look_up_host: fn(&str) -> LookupResult) -> Self {
-        Self { process_id: std::process::id(), look_up_host, entries: Mutex::default() }
+        let (entries, has_ipv4_answered, has_ipv6_answered) = Default::default();
+        Self { process_id: std::process::id(), look_up_host, entries, has_ipv4_answered, has_ipv6_answered }
     }
 
-    async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+    async fn resolve_address(&self, address: &str) -> io::Result<ResolvedHost> {
         if let Ok(literal) = address.parse() {
-            return Ok(vec![literal]);
+            return Ok(ResolvedHost { addresses: vec![literal], ..Default::default() });
         }
         let (host, port) = split_address(address)?;
-        let entry = self.refresh_entry(host, ENTRY_LIFETIME);
+        let entry = self.refresh_entry(host, ENTRY_LIFETIME, false);
         let mut receiver = entry.result.subscribe();
         let result = loop {
             if let Some(result) = receiver.borrow_and_update().clone() {
@@ -99,15 +161,62 @@ impl Resolver {
         };
         let mut addresses = result.map_err(|reason| io::Error::other(format!("cannot resolve {host}: {reason}")))?;
         addresses.iter_mut().for_each(|address| address.set_port(port));
-        Ok(addresses)
+        let answer =
+            entry.answer.lock().filter(|answer| addresses.iter().any(|address| address.ip() == answer.address));
+        addresses.sort_by_cached_key(|address| {
+            let has_family_answered = self.get_family_flag(address.ip()).load(Ordering::Relaxed);
+            (answer.is_none_or(|answer| answer.address != address.ip()), !has_family_answered)
+        });
+        Ok(ResolvedHost {
+            addresses,
+            has_first_answered: answer.is_some(),
+            is_first_current: answer.is_some_and(|answer| answer.is_current),
+            is_hinted: matches!(*entry.state.lock(), LookupState::Hinted),
+        })
     }
 
-    /// Starts a lookup unless one is running or has finished within `lifetime`.
-    fn refresh_entry(&self, host: &str, lifetime: Duration) -> Arc<Entry> {
-        let entry = self.entries.lock().entry(host.to_owned()).or_default().clone();
-        if entry.begin_lookup(lifetime) {
+    fn get_family_flag(&self, address: IpAddr) -> &AtomicBool {
+        if address.is_ipv4() { &self.has_ipv4_answered } else { &self.has_ipv6_answered }
+    }
+
+    fn find_entry(&self, host: &str) -> Option<Arc<Entry>> {
+        self.entries.lock().get(host).cloned()
+    }
+
+    fn get_or_create_entry(&self, host: &str) -> Arc<Entry> {
+        self.find_entry(host).unwrap_or_else(|| self.entries.lock().entry(host.to_owned()).or_default().clone())
+    }
+
+    fn confirm_address(&self, host: &str, source: IpAddr) {
+        let Some(entry) = self.find_entry(host) else { return };
+        let addresses = entry.list_addresses();
+        if addresses.len() > 1 && addresses.iter().any(|address| address.ip() == source) {
+            *entry.answer.lock() = Some(Answer { address: source, is_current: true });
+            self.get_family_flag(source).store(true, Ordering::Relaxed);
+        }
+    }
+
+    fn add_hints(&self, hints: &[(&str, &[IpAddr])]) {
+        let named_hints = hints.iter().filter_map(|&(address, addresses)| Some((find_host_name(address)?, addresses)));
+        let entries = Vec::from_iter(named_hints.map(|(host, addresses)| (self.get_or_create_entry(host), addresses)));
+        if entries.iter().any(|(entry, addresses)| entry.contradicts_hint(addresses)) {
+            return;
+        }
+        for (entry, addresses) in entries.iter().filter(|(_, addresses)| !addresses.is_empty()) {
+            let mut state = entry.state.lock();
+            if matches!(*state, LookupState::NotStarted | LookupState::Hinted) {
+                *state = LookupState::Hinted;
+                entry.result.send_replace(Some(Ok(addresses.iter().map(|&address| (address, 0).into()).collect())));
+            }
+        }
+    }
+
+    /// Starts a lookup unless one is running or has finished within `lifetime`, or the entry has a hint that has not failed.
+    fn refresh_entry(&self, host: &str, lifetime: Duration, has_failed: bool) -> Arc<Entry> {
+        let entry = self.get_or_create_entry(host);
+        if entry.begin_lookup(lifetime, has_failed) {
             let (thread_entry, host, look_up_host) = (entry.clone(), host.to_owned(), self.look_up_host);
-            let builder = std::thread::Builder::new().name("epochstore-dns".into());
+            let builder = create_thread_builder("epochstore-dns");
             if let Err(error) = builder.spawn(move || thread_entry.finish_lookup(look_up_host(&host))) {
                 entry.finish_lookup(Err(format!("cannot start a thread: {error}")));
             }
@@ -121,16 +230,35 @@ impl Entry {
         matches!(*self.result.borrow(), Some(Ok(_)))
     }
 
+    fn list_addresses(&self) -> Vec<SocketAddr> {
+        self.result.borrow().clone().and_then(Result::ok).unwrap_or_default()
+    }
+
+    /// A loopback address proves nothing, since many hosts have one for their own name.
+    fn contradicts_hint(&self, hint: &[IpAddr]) -> bool {
+        if !matches!(*self.state.lock(), LookupState::Finished(_)) {
+            return false;
+        }
+        let own = Vec::from_iter(self.list_addresses().iter().map(SocketAddr::ip));
+        let is_remote = |addresses: &[IpAddr]| addresses.iter().any(|address| !address.is_loopback());
+        is_remote(hint) && is_remote(&own) && !own.iter().any(|address| hint.contains(address))
+    }
+
     /// Returns whether the caller must run a lookup.
-    fn begin_lookup(&self, lifetime: Duration) -> bool {
+    fn begin_lookup(&self, lifetime: Duration, has_failed: bool) -> bool {
         let mut state = self.state.lock();
         let lifetime = if self.has_addresses() { lifetime } else { FAILED_ENTRY_LIFETIME };
+        let is_hinted = matches!(*state, LookupState::Hinted);
         match *state {
             LookupState::Running => return false,
+            LookupState::Hinted if !has_failed => return false,
             LookupState::Finished(finish_time) if finish_time.elapsed() < lifetime => return false,
             _ => *state = LookupState::Running,
         }
-        if !self.has_addresses() {
+        if is_hinted {
+            // The hint stays the result of a lookup that fails.
+            *self.failed_hint.lock() = self.result.send_replace(None);
+        } else if !self.has_addresses() {
             self.result.send_replace(None);
         }
         true
@@ -139,6 +267,8 @@ impl Entry {
     /// A failure keeps the known addresses, so that an outage of the name server does not stop a running pool.
     fn finish_lookup(&self, result: LookupResult) {
         let mut state = self.state.lock();
+        let failed_hint = self.failed_hint.lock().take();
+        let result = result.or_else(|reason| failed_hint.unwrap_or(Err(reason)));
         if result.is_ok() || !self.has_addresses() {
             self.result.send_replace(Some(result));
         }
@@ -166,13 +296,13 @@ mod tests {
                 _ => Err("the name server is down".into()),
             }
         });
-        let resolve_now = || resolver.resolve_address("node:7").now_or_never().map(Result::unwrap);
+        let resolve_now = || resolver.resolve_address("node:7").now_or_never().map(|result| result.unwrap().addresses);
         let expected = Some(vec!["127.0.0.1:7".parse().unwrap()]);
         assert_eq!((resolve_now(), resolve_now()), (None, None));
         ANSWER.wait();
-        assert_eq!(resolver.resolve_address("node:7").await.ok(), expected);
+        assert_eq!(resolver.resolve_address("node:7").await.ok().map(|host| host.addresses), expected);
 
-        resolver.refresh_entry("node", Duration::ZERO);
+        resolver.refresh_entry("node", Duration::ZERO, true);
         assert_eq!(resolve_now(), expected);
         ANSWER.wait();
         while matches!(*resolver.entries.lock()["node"].state.lock(), LookupState::Running) {
@@ -180,6 +310,37 @@ mod tests {
         }
         assert_eq!(resolve_now(), expected);
         assert_eq!(LOOKUP_COUNT.load(Ordering::SeqCst), 2);
+    }
+
+    async fn list_addresses(resolver: &Resolver, address: &str) -> String {
+        format!("{:?}", resolver.resolve_address(address).await.unwrap().addresses)
+    }
+
+    #[tokio::test]
+    async fn the_address_and_the_family_that_have_answered_come_first() {
+        let resolver =
+            Resolver::new(|_| Ok(["[::2]:0", "10.0.0.1:0", "10.0.0.2:0"].map(|text| text.parse().unwrap()).into()));
+        assert_eq!(list_addresses(&resolver, "a:7").await, "[[::2]:7, 10.0.0.1:7, 10.0.0.2:7]");
+        resolver.confirm_address("a", [10, 0, 0, 2].into());
+        assert_eq!(list_addresses(&resolver, "a:7").await, "[10.0.0.2:7, 10.0.0.1:7, [::2]:7]");
+        assert_eq!(list_addresses(&resolver, "b:7").await, "[10.0.0.1:7, 10.0.0.2:7, [::2]:7]");
+    }
+
+    #[tokio::test]
+    async fn hints_replace_lookups_until_they_fail_or_contradict_one() {
+        let resolver =
+            Resolver::new(
+                |host| if host == "unknown" { Err("unknown".into()) } else { Ok(vec![([10, 0, 0, 1], 0).into()]) },
+            );
+        let hint: &[IpAddr] = &[[10, 0, 0, 2].into()];
+        resolver.add_hints(&[("a:7", hint), ("unknown:7", hint)]);
+        assert_eq!(list_addresses(&resolver, "a:7").await, "[10.0.0.2:7]");
+        for (host, expected) in [("a", "[10.0.0.1:7]"), ("unknown", "[10.0.0.2:7]")] {
+            resolver.refresh_entry(host, FAILED_ENTRY_LIFETIME, true);
+            assert_eq!(list_addresses(&resolver, &format!("{host}:7")).await, expected);
+        }
+        resolver.add_hints(&[("a:7", hint), ("b:7", hint)]);
+        assert_eq!(list_addresses(&resolver, "b:7").await, "[10.0.0.1:7]");
     }
 
     #[tokio::test]

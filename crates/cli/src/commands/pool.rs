@@ -10,12 +10,14 @@ use epochstore_local_cluster::{
     POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory, write_key_files,
 };
 use epochstore_protocol::SERVER_COUNT_MIN;
-use epochstore_server::ServerConfig;
+use epochstore_server::{ServerConfig, check_directory_syntax};
 
 use super::unreadable::{list_unreadable, scrub_pool};
 use crate::context::Context;
 use crate::output::{format_list, print_line, print_table, start_spinner};
-use crate::server_list::{ServerSpecification, load_server_list, validate_servers};
+use crate::server_list::{
+    ServerList, ServerSpecification, check_ports, join_server_lists, load_server_list, validate_servers,
+};
 use crate::values::parse_duration;
 
 /// The servers that `pool create` records for `pool format`, one per line.
@@ -35,9 +37,8 @@ pub enum Command {
         /// [default: a free loopback port]
         #[arg(long, value_name = "PORT")]
         metrics_port: Option<u16>,
-        /// The servers. The default port is 7400, and the default fault domain is the host
-        #[arg(required = true, value_name = "HOST[:PORT][@FAULT_DOMAIN]", value_delimiter = ',')]
-        servers: Vec<ServerSpecification>,
+        #[command(flatten)]
+        servers: NewServers,
     },
     /// Initialize the pool on its running servers, and return once it serves
     Format {
@@ -53,9 +54,8 @@ pub enum Command {
     },
     /// Add servers. Each takes its share of the data once it runs
     Extend {
-        /// The servers. The default port is 7400, and the default fault domain is the host
-        #[arg(required = true, value_name = "HOST[:PORT][@FAULT_DOMAIN]", value_delimiter = ',')]
-        servers: Vec<ServerSpecification>,
+        #[command(flatten)]
+        servers: NewServers,
     },
     /// Move all data off servers, which keep serving it meanwhile. `wait` returns when they are empty
     Drain(ServerSelection),
@@ -75,12 +75,32 @@ pub enum Command {
     /// It needs --pool server-key.toml. It is refused if a server shows that changes would be lost; see docs/operations/operations.md.
     Recover {
         /// Servers that will never return with their data. All others must be running
-        #[arg(long = "lost", value_name = "HOST[:PORT]", value_delimiter = ',')]
-        lost_servers: Vec<ServerSpecification>,
+        #[arg(long = "lost", value_name = "HOST[:PORT]")]
+        lost_servers: Vec<ServerList>,
         /// Continue with the state that the running servers have, and give up the acknowledged changes that it lacks
         #[arg(long = "accept-loss")]
         is_loss_accepted: bool,
     },
+}
+
+#[derive(clap::Args)]
+pub struct NewServers {
+    /// The servers, also as ranges such as `n[01-20]`. The default port is 7400, and the default fault domain is the host
+    #[arg(required = true, value_name = "HOST[:PORT][@FAULT_DOMAIN]")]
+    servers: Vec<ServerList>,
+    /// Take a number up to 1024 after a host name for its port, not for the process count of an MPI host list
+    #[arg(long = "allow-low-ports")]
+    are_low_ports_allowed: bool,
+}
+
+impl NewServers {
+    fn list_servers(self) -> Result<Vec<ServerSpecification>> {
+        let servers = join_server_lists(self.servers);
+        if !self.are_low_ports_allowed {
+            check_ports(&servers)?;
+        }
+        Ok(servers)
+    }
 }
 
 #[derive(clap::Args)]
@@ -93,13 +113,14 @@ pub struct ServerSelection {
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
         Command::Create { output_directory, data_directories, metrics_port, servers } => {
-            create_pool_files(&output_directory, &data_directories, metrics_port, &servers)
+            create_pool_files(&output_directory, &data_directories, metrics_port, &servers.list_servers()?)
         }
         Command::Format { servers_file, group_count, timeout } => {
             let default_path = context.get_pool_path()?.with_file_name(SERVER_LIST_FILE_NAME);
             format_pool(context, &servers_file.unwrap_or(default_path), group_count, timeout).await
         }
         Command::Extend { servers } => {
+            let servers = servers.list_servers()?;
             let pool = context.connect_pool().await?;
             let placement = pool.get_session().get_placement();
             validate_servers(
@@ -129,7 +150,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             Ok(pool.reintegrate_servers(servers).await?)
         }
         Command::Recover { lost_servers, is_loss_accepted } => {
-            recover_service(context, &lost_servers, is_loss_accepted).await
+            recover_service(context, &join_server_lists(lost_servers), is_loss_accepted).await
         }
         Command::ListUnreadable { container } => {
             list_unreadable(&context.connect_pool().await?, container.as_deref()).await
@@ -150,6 +171,7 @@ fn create_pool_files(
         servers.len()
     );
     validate_servers(servers, [])?;
+    data_directories.iter().try_for_each(|path| check_directory_syntax(path))?;
     create_private_directory(directory)?;
     write_key_files(directory, servers.iter().map(ServerSpecification::get_address).collect())?;
 

@@ -1,17 +1,15 @@
 //! The tests of one suspect.
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use epochstore_membership::{ANSWER_DELAY_MAX, RESPONSE_TIMEOUT_MIN};
 use epochstore_protocol::{Backoff, Result, ServerId, ServerInstance, draw_random_id};
-use epochstore_transport::{refresh_address, resolve_address};
+use epochstore_transport::{is_connection_refused, refresh_address};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -154,10 +152,7 @@ pub(super) async fn wait_for_refusal(address: &str) {
     loop {
         // The server may be silent because its name now has another IP address.
         refresh_address(address);
-        let connect = async { TcpStream::connect(&resolve_address(address).await?[..]).await };
-        if let Ok(Err(error)) = timeout(CONNECT_DELAY_MAX, connect).await
-            && error.kind() == ErrorKind::ConnectionRefused
-        {
+        if timeout(CONNECT_DELAY_MAX, is_connection_refused(address)).await == Ok(true) {
             return;
         }
         sleep(backoff.take_delay(draw_random_id().unwrap_or_default())).await;

@@ -125,6 +125,7 @@ impl PoolState {
             Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
                 self.map_request_count += 1;
                 Ok(Response::Map {
+                    host_addresses: Vec::new(),
                     delta: map.compute_delta(known_version),
                     clock: Epoch::from_unix_time(SERVER_TIME),
                     wall_time: SERVER_TIME,

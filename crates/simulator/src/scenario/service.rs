@@ -81,7 +81,12 @@ pub(super) async fn handle_request(
 fn build_map_response(world: &World, server: ServerId, known_version: MapVersion) -> Response {
     let delta = world.get_placement(server).get_map().compute_delta(known_version);
     let cluster = world.get_cluster();
-    Response::Map { delta, clock: Epoch::from_unix_time(cluster.get_pool_time()), wall_time: cluster.get_unix_time() }
+    Response::Map {
+        delta,
+        host_addresses: Vec::new(),
+        clock: Epoch::from_unix_time(cluster.get_pool_time()),
+        wall_time: cluster.get_unix_time(),
+    }
 }
 
 fn call_pool(world: &World, server: ServerId, request: &PoolRequest) -> Result<PoolReply> {

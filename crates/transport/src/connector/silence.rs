@@ -1,0 +1,48 @@
+//! Replaces a connection that sleeps in TCP's backoff after a partition has healed. Linux 6.15 bounds that backoff itself.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, Result};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+use super::{Connection, Connector};
+use crate::dial::has_path_recovered;
+use crate::frame::{EncodedFrame, FrameKind, Payload};
+use crate::socket::{count_packets_in_flight, is_backoff_bounded};
+
+/// After this long without an answer, a retransmission timeout can have exceeded 3 s.
+const SILENCE_DURATION: Duration = Duration::from_secs(3);
+
+impl Connector {
+    /// Examines the connection to `address` if it has long been silent. Connections have no timers, so that an idle
+    /// process has no wakeups: call this several times a second while requests wait.
+    pub fn check_silence(&self, address: &str) {
+        if !is_backoff_bounded()
+            && self.get_unresponsive_time(address) >= Some(SILENCE_DURATION)
+            && let Some(connection) = self.0.connections.read().get(address)
+        {
+            connection.silence.notify_one();
+        }
+    }
+}
+
+impl Connection {
+    /// Fails once a new connection would be faster than this one.
+    pub(super) async fn watch_silence(&self, stream: &TcpStream) -> Result<Infallible> {
+        let mut probe_time: Option<Instant> = None;
+        loop {
+            self.silence.notified().await;
+            if count_packets_in_flight(stream) > 0 {
+                if Box::pin(has_path_recovered(stream)).await {
+                    return Err(Error::Io("the connection was replaced after an outage of its path".to_owned()));
+                }
+            } else if probe_time.is_none_or(|time| time.elapsed() >= SILENCE_DURATION) {
+                // The server's kernel may be the one that backs off. An outage then also stops this frame.
+                probe_time = Some(Instant::now());
+                self.outbox.push_frame(EncodedFrame::new(FrameKind::Probe, 0, &(), Payload::new())?, ());
+            }
+        }
+    }
+}
