@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import uuid
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import numpy as np
 import xarray
@@ -18,7 +18,18 @@ _INDEX_ARRAY_COUNT_MAX = 2
 class RunVariable(xarray.Variable):
     """A variable whose Dask tasks have unique names, and read only the selected elements."""
 
-    __slots__ = ()
+    __slots__ = ("leases",)
+    leases: object
+    """Is pickled with the variable, until its values are loaded."""
+
+    def _replace(self, *arguments: Any, **options: Any) -> Self:
+        result = super()._replace(*arguments, **options)
+        result.leases = getattr(self, "leases", None)
+        return result
+
+    def __getstate__(self) -> tuple[Any, dict[str, Any]]:
+        attributes, slots = cast(tuple[Any, dict[str, Any]], super().__getstate__())
+        return attributes, slots | {"leases": None} if self._in_memory else slots
 
     def chunk(self, *arguments: Any, **options: Any) -> Self:
         # xarray derives task names from the arguments of `open_dataset`. A run or a URL denotes other checkpoints after

@@ -107,3 +107,40 @@ class DatasetLeases:
                 _leases_of_copies[self._id] = lease
                 for checkpoint in self._checkpoints:
                     checkpoint._shared_lease = lease
+
+
+class VariableLeases:
+    """The variables' reference to a dataset's leases, since a selection such as `dataset[names]` has no close function.
+
+    An unpickled selection keeps its lease until it is collected. Beside a close function the reference is weak, so
+    that `open_mfdataset`, which keeps the variables and another copy of that function, can release the lease.
+    """
+
+    def __init__(self, leases: DatasetLeases | None) -> None:
+        self._leases = leases
+        self._reference = None if leases is None else weakref.ref(leases)
+
+    def weaken_reference(self) -> None:
+        self._leases = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return VariableLeases, (self._reference and self._reference(),)
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+
+class GroupCloser:
+    """The close function of the group at `path`."""
+
+    def __init__(self, leases: DatasetLeases, path: str, variable_leases: VariableLeases) -> None:
+        self._leases = leases
+        self._path = path
+        self._variable_leases = variable_leases
+
+    def __call__(self) -> None:
+        self._leases.release_group(self._path)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        self._variable_leases.weaken_reference()

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import os
 import urllib.parse
 from collections.abc import Iterable
@@ -13,7 +12,7 @@ from xarray.backends import BackendEntrypoint
 
 from epochstore._xarray_checkpoint import DecodedGroup, decode_groups
 from epochstore._xarray_dask import RunVariable
-from epochstore._xarray_leases import DatasetLeases, open_steps
+from epochstore._xarray_leases import DatasetLeases, GroupCloser, VariableLeases, open_steps
 from epochstore._xarray_run import find_partly_concatenated_dimensions, map_concurrently, stack_groups
 from epochstore.errors import InvalidArgumentError, NotFoundError
 from epochstore.pool import connect
@@ -140,24 +139,26 @@ def _open_groups(
     if not paths:
         leases.release_group(root_path)
         raise NotFoundError(f"{source!r} has no group {group!r}")
-    datasets = {}
+    datasets, variable_leases = {}, VariableLeases(leases)
     for path in paths:
         if is_stacked:
             parts = stack_groups([opened.step for opened in checkpoints], [groups.get(path) for groups in decoded])
         else:
             parts = decoded[0][path]
             parts.encoding.update(step=checkpoints[0].step, id=checkpoints[0].id, epoch=checkpoints[0].epoch)
-        dataset = _build_dataset(parts)
-        dataset.set_close(functools.partial(leases.release_group, path))
+        dataset = _build_dataset(parts, variable_leases)
+        dataset.set_close(GroupCloser(leases, path, variable_leases))
         datasets[(path.removeprefix(root_path).lstrip("/") or ".") if group else f"/{path}"] = dataset
     return datasets
 
 
-def _build_dataset(group: DecodedGroup) -> xarray.Dataset:
+def _build_dataset(group: DecodedGroup, leases: VariableLeases) -> xarray.Dataset:
     variables = {
         name: RunVariable(variable.dims, variable._data, variable.attrs, variable.encoding)
         for name, variable in group.variables.items()
     }
+    for variable in variables.values():
+        variable.leases = leases
     coordinates = {name: variables.pop(name) for name in group.variables if name in group.coordinate_names}
     dataset = xarray.Dataset(variables, coordinates, group.attributes)
     # The constructor converts coordinates to plain variables, whose Dask tasks would not have unique names.

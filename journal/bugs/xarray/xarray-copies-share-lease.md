@@ -7,5 +7,5 @@ of variables drops.
 
 **Fix.** The last open copy releases the lease (`test_last_open_copy_releases_the_lease`).
 
-**Open** for selections. They have no close function, so a lease in their variables would last until garbage collection, also after the close of
-an `open_mfdataset`. The case `xarray_copies_lose_their_lease` is expected to fail.
+A selection has no close function, so its lazy variables now refer to the lease (`xarray_copies_lose_their_lease`), which lasts until the unpickled selection
+is collected. In a pickle that also has the close function, that reference becomes weak. Otherwise the variables of an `open_mfdataset` would keep the lease after its close.
