@@ -48,6 +48,7 @@ current ones.
 
 ## Clients
 
+- [process-memory-bound](process-memory-bound.md): one bound for all buffers of a rank, without deadlocks between its budgets.
 - [client-write-path](client-write-path.md): admission, packing and system calls per fragment.
 - [client-failure-handling](client-failure-handling.md): telling a failed server from overload and from a suspended client.
 - [hedged-reads](hedged-reads.md): when a read decodes around a late or slow holder, and the budget.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_session::SessionOptions;
+use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse, SessionOptions};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, timeout};
@@ -32,8 +32,11 @@ pub trait WindowPlan: Send + Sync + 'static {
 #[derive(Debug)]
 pub(crate) struct ReadBudget {
     free_bytes: Arc<Semaphore>,
+    account: Arc<MemoryAccount>,
     on_refusal: Notify,
 }
+
+type WindowPermit = (OwnedSemaphorePermit, MemoryCharge);
 
 /// Runs the windows of one reader.
 #[derive(Debug)]
@@ -62,21 +65,30 @@ impl ReadBudget {
         // A checkpoint's windows are charged until their last get, so they take more than `get_buffer_bytes`.
         let byte_count = (options.memory_bytes_max / MEMORY_DIVISOR).max(options.get_buffer_bytes.saturating_mul(2));
         let free_bytes = Arc::new(Semaphore::new(byte_count.min(Semaphore::MAX_PERMITS)));
-        Arc::new(Self { free_bytes, on_refusal: Notify::new() })
+        Arc::new(Self { free_bytes, account: MemoryAccount::new(MemoryUse::ReadAhead, 0), on_refusal: Notify::new() })
     }
 
     pub(crate) fn create_executor(self: &Arc<Self>, idle_timeout: Duration) -> Arc<ReadExecutor> {
         Arc::new(ReadExecutor { budget: self.clone(), idle_timeout, last_read_time: Mutex::new(Instant::now()) })
     }
 
-    fn try_reserve(&self, byte_count: u64) -> Option<OwnedSemaphorePermit> {
-        let permit = self.free_bytes.clone().try_acquire_many_owned(byte_count.try_into().ok()?);
-        permit.inspect_err(|_| self.on_refusal.notify_waiters()).ok()
+    fn try_reserve(&self, byte_count: u64) -> Option<WindowPermit> {
+        let permit = self.free_bytes.clone().try_acquire_many_owned(byte_count.try_into().ok()?).ok();
+        self.add_charge(permit)
     }
 
-    fn try_resize(&self, mut permit: OwnedSemaphorePermit, byte_count: u64) -> Option<OwnedSemaphorePermit> {
-        permit.merge(self.try_reserve(byte_count.saturating_sub(permit.num_permits() as u64))?);
-        permit.split(byte_count as usize)
+    fn try_resize(&self, (mut permit, charge): WindowPermit, byte_count: u64) -> Option<WindowPermit> {
+        drop(charge);
+        permit.merge(self.try_reserve(byte_count.saturating_sub(permit.num_permits() as u64))?.0);
+        self.add_charge(permit.split(byte_count as usize))
+    }
+
+    fn add_charge(&self, permit: Option<OwnedSemaphorePermit>) -> Option<WindowPermit> {
+        let charge = permit.as_ref().and_then(|permit| self.account.try_charge_bytes(permit.num_permits()));
+        if charge.is_none() {
+            self.on_refusal.notify_waiters();
+        }
+        permit.zip(charge)
     }
 }
 
@@ -103,7 +115,7 @@ impl ReadExecutor {
 
     async fn run_window<P: WindowPlan>(
         &self,
-        permit: OwnedSemaphorePermit,
+        permit: WindowPermit,
         planning: impl Future<Output = Result<P>>,
         sender: &watch::Sender<WindowState<P>>,
     ) -> Result<()> {

@@ -54,6 +54,7 @@ impl VariableReader {
     /// Reads a hyperslab into `buffer`. Unwritten elements get the fill value, and other bytes stay as they are.
     pub async fn get(&self, hyperslab: &Hyperslab, buffer: &mut [u8], layout: &MemoryLayout) -> Result<()> {
         self.definition.check_call(&self.name, false)?;
+        self.checkpoint.container.get_pool().get_session().check_memory()?;
         self.get_elements(hyperslab, buffer, layout).await
     }
 
@@ -85,6 +86,7 @@ impl VariableReader {
         layout: &MemoryLayout,
     ) -> Result<PendingGet<B>> {
         self.definition.check_call(&self.name, false)?;
+        self.checkpoint.container.get_pool().get_session().check_memory()?;
         let request = self.prepare_hyperslab(hyperslab, buffer.as_mut().len(), layout)?;
         self.checkpoint.shared.gets.start_get(self, request, buffer)
     }
@@ -143,6 +145,7 @@ impl VariableReader {
 
     fn prepare_decomposed(&self, decomposition: &Decomposition, buffer_bytes: usize) -> Result<Option<PreparedGet>> {
         self.definition.check_call(&self.name, false)?;
+        self.checkpoint.container.get_pool().get_session().check_memory()?;
         let element_bytes = self.definition.get_element_bytes();
         decomposition.check_buffer(&self.name, &self.definition.shape, element_bytes, buffer_bytes)?;
         let targets = decomposition.list_layouts(element_bytes);

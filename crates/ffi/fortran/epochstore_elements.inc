@@ -48,7 +48,9 @@
     type(request_t), intent(inout) :: request
     logical, intent(in) :: values(request%element_count)
     logical(c_bool), allocatable, target :: bytes(:)
-    allocate (bytes(request%element_count))
+    integer :: allocation_status
+    allocate (bytes(request%element_count), stat=allocation_status)
+    if (.not. check_copy(request, allocation_status)) return
     bytes(:) = logical(values, c_bool)
     request%code = write_buffer(request, DATA_TYPE, c_loc(bytes), request%element_count)
   end subroutine
@@ -59,7 +61,9 @@
     integer(c_int8_t), allocatable, target :: bytes(:)
     integer(c_ptrdiff_t), allocatable :: offsets(:)
     integer(c_ptrdiff_t) :: run_length, run_index
-    allocate (bytes(request%element_count))
+    integer :: allocation_status
+    allocate (bytes(request%element_count), stat=allocation_status)
+    if (.not. check_copy(request, allocation_status)) return
     bytes(:) = merge(1_c_int8_t, 0_c_int8_t, values)
     request%code = read_buffer(request, DATA_TYPE, c_loc(bytes), request%element_count)
     call list_filled_runs(request, offsets, run_length)
@@ -111,11 +115,13 @@
     type(descriptor_t) :: descriptor
     integer(c_ptrdiff_t), allocatable :: offsets(:)
     integer(c_ptrdiff_t) :: run_length, run_index
+    integer :: allocation_status
     descriptor = get_descriptor(values)
     if (request%is_pointer) descriptor = get_descriptor_with_span(values)
     descriptor%element_bytes = storage_size(values, c_size_t) / 8
     if (needs_packing(descriptor) .or. request%element_count == 0 .or. rank(values) == 0) then
-      allocate (packed(request%element_count))
+      allocate (packed(request%element_count), stat=allocation_status)
+      if (.not. check_copy(request, allocation_status)) return
       call pack_array(descriptor, c_loc(packed))
       elements => packed
     else

@@ -108,6 +108,15 @@ contains
     if (.not. is_allocated) call report_status(reject_argument('the array is not allocated'), status)
   end function
 
+  ! Sets the request's code if the allocation of a copy of its values has failed.
+  logical function check_copy(request, allocation_status) result(is_allocated)
+    type(request_t), intent(inout) :: request
+    integer, intent(in) :: allocation_status
+    is_allocated = allocation_status == 0
+    if (.not. is_allocated) request%code = c_set_error(EPOCHSTORE_ERROR_IO, terminate_text( &
+        'no memory for a copy of ' // format_integer(request%element_count) // ' elements; transfer the array in parts'))
+  end function
+
   subroutine finish_request(request, status)
     type(request_t), pointer, intent(inout) :: request
     integer, intent(out), optional :: status

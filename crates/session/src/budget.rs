@@ -7,6 +7,7 @@
 //! that has the last of these waits only for servers, and a request above a budget's capacity is reduced to it.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 use crate::call::TimedOut;
 use crate::write::{ServerWindows, StoreRate};
-use crate::{Session, SessionOptions};
+use crate::{MemoryAccount, MemoryCharge, MemoryUse, Session, SessionOptions};
 
 pub(crate) struct Budgets {
     pub write_queue: Mutex<()>,
@@ -35,16 +36,21 @@ pub(crate) struct Budgets {
 }
 
 impl Budgets {
-    pub fn new(options: &SessionOptions) -> Self {
+    /// A server has memory bounds of its own, so its budgets do not charge that of a client process.
+    pub fn new(options: &SessionOptions, is_server: bool) -> Self {
+        let create_memory_budget = |divisor| ByteBudget {
+            account: (!is_server).then(|| MemoryAccount::new(MemoryUse::Transfers, 0)),
+            ..ByteBudget::new(options.memory_bytes_max / divisor)
+        };
         Self {
             write_queue: Mutex::new(()),
-            parity: ByteBudget::new(options.memory_bytes_max / 4),
+            parity: create_memory_budget(4),
             in_flight: ByteBudget::new(options.compute_in_flight_bytes(0)),
             store_rate: StoreRate::new(),
             windows: ServerWindows::default(),
             read_queue: Mutex::new(()),
-            fetch: ByteBudget::new(options.memory_bytes_max / 2),
-            decode: ByteBudget::new(options.memory_bytes_max / 4),
+            fetch: create_memory_budget(2),
+            decode: create_memory_budget(4),
         }
     }
 }
@@ -52,11 +58,17 @@ impl Budgets {
 pub(crate) struct ByteBudget {
     capacity: AtomicU32,
     semaphore: Semaphore,
+    account: Option<Arc<MemoryAccount>>,
+}
+
+pub(crate) struct BytePermit<'a> {
+    _charge: Option<MemoryCharge>,
+    _permit: SemaphorePermit<'a>,
 }
 
 impl ByteBudget {
     fn new(capacity: usize) -> Self {
-        let budget = Self { capacity: AtomicU32::new(0), semaphore: Semaphore::new(0) };
+        let budget = Self { capacity: AtomicU32::new(0), semaphore: Semaphore::new(0), account: None };
         budget.raise_capacity(capacity);
         budget
     }
@@ -73,9 +85,14 @@ impl ByteBudget {
     }
 
     /// Waits without a timeout. The current holders have timeouts of their own.
-    pub async fn acquire_bytes(&self, byte_count: u32) -> SemaphorePermit<'_> {
+    pub async fn acquire_bytes(&self, byte_count: u32) -> BytePermit<'_> {
         let permit_count = byte_count.min(self.capacity.load(Ordering::Relaxed));
-        self.semaphore.acquire_many(permit_count).await.expect("the semaphore is never closed")
+        let _permit = self.semaphore.acquire_many(permit_count).await.expect("the semaphore is never closed");
+        let _charge = match &self.account {
+            Some(account) => Some(account.charge_bytes(byte_count as usize).await),
+            None => None,
+        };
+        BytePermit { _charge, _permit }
     }
 }
 
@@ -108,7 +125,7 @@ impl<'a> QueueHead<'a> {
 
     /// Waits for bytes of `budget`, for as long as the session makes progress. Since the queue is in arrival order,
     /// checking the timeout only at its head fails every stripe on time, without waking the others on each tick.
-    pub async fn acquire_bytes(&self, budget: &'a ByteBudget, byte_count: u32) -> Result<SemaphorePermit<'a>> {
+    pub async fn acquire_bytes(&self, budget: &'a ByteBudget, byte_count: u32) -> Result<BytePermit<'a>> {
         self.wait_for_permit(budget.acquire_bytes(byte_count)).await
     }
 

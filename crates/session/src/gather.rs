@@ -13,11 +13,10 @@ use epochstore_protocol::{
 };
 use epochstore_stripe::{BLOCK_BYTES, FragmentGather, GatherDecoding};
 use epochstore_transport::Reply;
-use tokio::sync::SemaphorePermit;
 
 pub use self::batch::StripeGather;
 use crate::Session;
-use crate::budget::QueueHead;
+use crate::budget::{BytePermit, QueueHead};
 use crate::fetches::{Fetches, HolderRequest};
 use crate::hedge::{HolderMonitor, ReadCost, can_decode_without};
 use crate::read::StripeRead;
@@ -38,7 +37,7 @@ impl Session {
         StripeGathering::new(self, scope, location, spans)?.gather_parts().await
     }
 
-    async fn acquire_fetch_permit(&self, byte_count: u32) -> Result<SemaphorePermit<'_>> {
+    async fn acquire_fetch_permit(&self, byte_count: u32) -> Result<BytePermit<'_>> {
         let budgets = &self.shared.budgets;
         let queue_head = QueueHead::wait_in_queue(self, &budgets.read_queue).await;
         queue_head.acquire_bytes(&budgets.fetch, byte_count.max(BLOCK_BYTES as u32)).await

@@ -9,6 +9,7 @@
 //! | `watchdog` | the session's only periodic timer; finds and reports unreachable servers |
 //! | `call`, `retry` | single requests, and when to repeat them |
 //! | `budget` | first-in, first-out admission of stripes within the memory bounds |
+//! | `memory`, `memory_limits` | the bound of all buffers of the process |
 //! | `write` | stripes, packing and exactly-once commits |
 //! | `read`, `gather` | verified reads of whole blocks and of selected bytes |
 //! | `hedge` | which holders a read decodes around |
@@ -26,6 +27,8 @@ mod ids;
 mod injection;
 mod map_check;
 mod maps;
+mod memory;
+mod memory_limits;
 mod options;
 mod read;
 mod report;
@@ -38,6 +41,8 @@ mod write;
 pub use gather::StripeGather;
 #[cfg(feature = "fault-injection")]
 pub use injection::{INJECTED_BUG_VARIABLE, SKIP_RECEIPT_CHECK};
+pub use memory::{MemoryAccount, MemoryCharge, MemoryUse};
+pub use memory_limits::read_shared_memory_bytes;
 pub use options::SessionOptions;
 pub use session::Session;
 pub use write::{ExtentData, HandleValidator, Predecessor, Write, WriteOperation};

@@ -17,6 +17,8 @@ use crate::connections::DataConnections;
 use crate::hedge::HedgeHistory;
 use crate::ids::IdAllocator;
 use crate::maps::MapCache;
+use crate::memory::MemoryBound;
+use crate::memory_limits::read_requested_bound;
 use crate::report::ReportLimits;
 use crate::watchdog::Watchdog;
 use crate::write::OpenPacks;
@@ -42,6 +44,7 @@ pub(crate) struct Shared {
     pub clock: ServerClock,
     pub ids: IdAllocator,
     pub budgets: Budgets,
+    memory: Option<&'static MemoryBound>,
     pub open_packs: OpenPacks,
     pub hedge_history: HedgeHistory,
 }
@@ -56,6 +59,8 @@ impl Session {
     /// needs a file descriptor, so this raises the process's soft limit of open files.
     pub async fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
         raise_open_file_limit();
+        read_requested_bound()?;
+        MemoryBound::get_for_process().update_capacity();
         let session = Self::new(pool_file.credential, pool_file.servers, options, None);
         session.fetch_first_map().await?;
         let Shared { options, budgets, .. } = &*session.shared;
@@ -94,6 +99,7 @@ impl Session {
     }
 
     fn new(credential: Credential, seeds: Vec<String>, options: SessionOptions, clock: Option<SharedClock>) -> Self {
+        let is_server = clock.is_some();
         let control_connector = Connector::for_any_server(credential.clone());
         let shared = Shared {
             runtime: Handle::current(),
@@ -105,7 +111,8 @@ impl Session {
             report_limits: ReportLimits::new(),
             clock: ServerClock::new(clock),
             ids: IdAllocator::new(),
-            budgets: Budgets::new(&options),
+            budgets: Budgets::new(&options, is_server),
+            memory: (!is_server).then(MemoryBound::get_for_process),
             open_packs: OpenPacks::default(),
             hedge_history: HedgeHistory::default(),
             options,
@@ -127,6 +134,22 @@ impl Session {
     /// Returns the settings.
     pub fn get_options(&self) -> &SessionOptions {
         &self.shared.options
+    }
+
+    /// Fails if `RLIMIT_AS` or `RLIMIT_DATA` leaves too little memory for a transfer, and otherwise fits the buffers below
+    /// them. Call it before each put or get. It notices only a limit that existed when any session last connected.
+    pub fn check_memory(&self) -> Result<()> {
+        self.shared.memory.map_or(Ok(()), MemoryBound::check_memory)
+    }
+
+    /// Returns the option `get_buffer_bytes`, lowered to what the process's memory bound allows one reader.
+    pub fn get_read_buffer_bytes(&self) -> usize {
+        const BOUND_DIVISOR: usize = 6;
+        self.shared
+            .options
+            .get_buffer_bytes
+            .min(self.shared.memory.map_or(usize::MAX, MemoryBound::get_capacity) / BOUND_DIVISOR)
+            .max(1)
     }
 
     /// Returns whether this session's reads compete with many waiting writers.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use epochstore_protocol::{Threshold, define_threshold};
@@ -96,7 +97,11 @@ impl Pool {
     fn insert_buffer(&mut self, buffer: Memory) {
         self.free_bytes += buffer.len();
         self.classes.entry(buffer.len()).or_default().push(buffer);
-        while self.free_bytes > FREE_BYTES_MAX
+        self.evict_buffers();
+    }
+
+    fn evict_buffers(&mut self) {
+        while self.free_bytes > FREE_BYTES_LIMIT.load(Ordering::Relaxed)
             && let Some((&length, _)) = self.classes.iter().max_by_key(|(length, buffers)| *length * buffers.len())
         {
             self.take_buffer(length);
@@ -107,9 +112,37 @@ impl Pool {
 /// Accessed only with `try_lock`: nobody waits, and a child process survives a `fork` that happened while it was held.
 static POOL: Mutex<Pool> = Mutex::new(Pool::EMPTY);
 
+/// A copy of `POOL`'s count, and its current limit.
+static FREE_BYTES: AtomicUsize = AtomicUsize::new(0);
+static FREE_BYTES_LIMIT: AtomicUsize = AtomicUsize::new(FREE_BYTES_MAX);
+
+fn try_change_pool<T>(change: impl FnOnce(&mut Pool) -> T) -> Option<T> {
+    let mut pool = POOL.try_lock()?;
+    let result = change(&mut pool);
+    FREE_BYTES.store(pool.free_bytes, Ordering::Relaxed);
+    Some(result)
+}
+
+/// Returns the total length of the pooled buffers.
+pub fn count_free_buffer_bytes() -> usize {
+    FREE_BYTES.load(Ordering::Relaxed)
+}
+
+/// Keeps at most `byte_count` bytes of pooled buffers, until the next call.
+pub fn limit_free_buffers(byte_count: usize) {
+    let byte_count = byte_count.min(FREE_BYTES_MAX);
+    // The test keeps the cache line shared between threads.
+    if FREE_BYTES_LIMIT.load(Ordering::Relaxed) != byte_count {
+        FREE_BYTES_LIMIT.store(byte_count, Ordering::Relaxed);
+    }
+    if count_free_buffer_bytes() > byte_count {
+        try_change_pool(Pool::evict_buffers);
+    }
+}
+
 /// Frees the pooled buffers. For a long-lived process that has become idle.
 pub fn release_buffers() {
-    let pool = POOL.try_lock().map(|mut pool| std::mem::replace(&mut *pool, Pool::EMPTY));
+    let pool = try_change_pool(|pool| std::mem::replace(pool, Pool::EMPTY));
     drop(pool);
 }
 
@@ -130,7 +163,7 @@ impl Buffer {
     /// Like [`Self::allocate`], if the pool has such a buffer.
     pub fn try_reuse(length: usize) -> Option<Self> {
         let length = find_size_class(length)?;
-        POOL.try_lock()?.take_buffer(length).map(Self)
+        try_change_pool(|pool| pool.take_buffer(length))?.map(Self)
     }
 
     /// Like [`Self::allocate`], with memory that is not from the pool.
@@ -158,10 +191,8 @@ impl AsMut<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if self.0.len() >= POOLED_BYTES_MIN
-            && let Some(mut pool) = POOL.try_lock()
-        {
-            pool.insert_buffer(std::mem::replace(&mut self.0, Memory::Heap(Vec::new())));
+        if self.0.len() >= POOLED_BYTES_MIN {
+            try_change_pool(|pool| pool.insert_buffer(std::mem::replace(&mut self.0, Memory::Heap(Vec::new()))));
         }
     }
 }

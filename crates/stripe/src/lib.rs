@@ -13,7 +13,7 @@ mod reader;
 
 use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, FRAGMENT_BYTES_MAX, StripeShape};
 
-pub use crate::buffer::{Buffer, PageSize, release_buffers};
+pub use crate::buffer::{Buffer, PageSize, count_free_buffer_bytes, limit_free_buffers, release_buffers};
 pub use crate::encode::{EncodedFragment, encode_stripe};
 pub use crate::format::{BLOCK_BYTES, compute_verified_crc, get_stored_bytes, verify_fragment};
 pub use crate::gather::{FragmentGather, GatherDecoding, HolderGather};

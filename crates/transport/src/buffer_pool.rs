@@ -4,6 +4,7 @@
 //! buffers by size class while there is traffic, and releases those that stay unused. An empty pool runs no timer.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -18,6 +19,13 @@ const POOLED_BUFFER_BYTES_MIN: Threshold<usize> = define_threshold!(16 << 10, 64
 const FREE_BYTES_MAX: usize = 128 << 20;
 /// A buffer that nobody took during a whole interval is freed.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+
+static FREE_BYTES_LIMIT: AtomicUsize = AtomicUsize::new(FREE_BYTES_MAX);
+
+/// Lets each connector keep at most `byte_count` bytes of free buffers.
+pub fn limit_free_buffers(byte_count: usize) {
+    FREE_BYTES_LIMIT.store(byte_count.min(FREE_BYTES_MAX), Ordering::Relaxed);
+}
 
 pub(crate) struct BufferPool {
     runtime: Handle,
@@ -76,7 +84,7 @@ impl BufferPool {
 
     fn return_buffer(self: &Arc<Self>, bytes: Box<[u8]>) {
         let mut state = self.state.lock();
-        if state.free_bytes + bytes.len() > FREE_BYTES_MAX {
+        if state.free_bytes + bytes.len() > FREE_BYTES_LIMIT.load(Ordering::Relaxed) {
             return;
         }
         state.free_bytes += bytes.len();

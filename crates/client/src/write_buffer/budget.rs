@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse};
 use epochstore_stripe::Buffer;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use super::first_touch::{PageCosts, WaitAccount};
+use crate::STREAM_UNIT_BYTES;
 
 /// Upper bound of the deferred copies that exist at once. They are made just before they are sent, so this needs to cover
 /// only the time to their commit.
@@ -17,12 +19,14 @@ const DEFERRED_BYTES_MAX: usize = 44 << 20;
 /// A smaller buffer has no huge page, and its first touch is too short to wait for another buffer instead.
 const BLOCK_BYTES_MIN: usize = 2 << 20;
 
-/// Bounds the copies of application data, and provides their buffers.
+/// Bounds the copies of application data, also by the memory bound of the process, and provides their buffers.
 pub struct WriteBudget {
     bytes_max: usize,
     copies: Arc<Semaphore>,
     /// Separate from `copies`, all of which may be held by writes that wait for this.
     deferred_copies: Arc<Semaphore>,
+    copy_account: Arc<MemoryAccount>,
+    deferred_account: Arc<MemoryAccount>,
     on_release: Notify,
     wait_account: Mutex<WaitAccount>,
     page_costs: PageCosts,
@@ -31,6 +35,7 @@ pub struct WriteBudget {
 /// A share of a [`WriteBudget`]. Drop it after the buffer that it stands for.
 pub struct Reservation {
     budget: Arc<WriteBudget>,
+    _charge: MemoryCharge,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -42,6 +47,9 @@ impl WriteBudget {
             bytes_max,
             copies: Arc::new(Semaphore::new(bytes_max)),
             deferred_copies: Arc::new(Semaphore::new(bytes_max.min(DEFERRED_BYTES_MAX))),
+            // An open stream holds its unfinished unit until its next put.
+            copy_account: MemoryAccount::new(MemoryUse::QueuedWrites, STREAM_UNIT_BYTES),
+            deferred_account: MemoryAccount::new(MemoryUse::Transfers, 0),
             on_release: Notify::new(),
             wait_account: Mutex::default(),
             page_costs: PageCosts::default(),
@@ -55,12 +63,12 @@ impl WriteBudget {
 
     /// Waits until a call may copy `byte_count` bytes. More than the capacity takes all of it.
     pub async fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> Reservation {
-        self.acquire_permits(&self.copies, byte_count).await
+        self.acquire_permits(&self.copies, &self.copy_account, byte_count).await
     }
 
     /// Like [`Self::reserve_bytes`], for a task that copies borrowed memory. It must then wait only for servers.
     pub async fn reserve_deferred_bytes(self: &Arc<Self>, byte_count: usize) -> Reservation {
-        self.acquire_permits(&self.deferred_copies, byte_count.min(DEFERRED_BYTES_MAX)).await
+        self.acquire_permits(&self.deferred_copies, &self.deferred_account, byte_count.min(DEFERRED_BYTES_MAX)).await
     }
 
     /// Returns a buffer of at least `length` bytes. It is that of a sent write, if one ends sooner than the kernel would
@@ -97,10 +105,19 @@ impl WriteBudget {
         capacity - self.copies.available_permits() - self.deferred_copies.available_permits()
     }
 
-    async fn acquire_permits(self: &Arc<Self>, semaphore: &Arc<Semaphore>, byte_count: usize) -> Reservation {
+    async fn acquire_permits(
+        self: &Arc<Self>,
+        semaphore: &Arc<Semaphore>,
+        account: &Arc<MemoryAccount>,
+        byte_count: usize,
+    ) -> Reservation {
         let permit_count = u32::try_from(byte_count.min(self.bytes_max)).unwrap_or(u32::MAX);
         let permit = semaphore.clone().acquire_many_owned(permit_count).await.expect("the budget is never closed");
-        Reservation { budget: self.clone(), _permit: permit }
+        Reservation {
+            budget: self.clone(),
+            _charge: account.charge_bytes(permit_count as usize).await,
+            _permit: permit,
+        }
     }
 
     async fn wait_for_buffer(&self, length: usize, wait_limit: Duration) -> Option<Buffer> {

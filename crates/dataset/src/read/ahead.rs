@@ -68,8 +68,8 @@ struct DecompositionKey(Decomposition);
 
 impl StreamedCheckpoint {
     pub(crate) fn new(index: CheckpointIndex) -> Self {
-        let options = index.object.get_container().get_pool().get_session().get_options();
-        let limit = Arc::new(BufferLimit::new(options.get_buffer_bytes as u64));
+        let session = index.object.get_container().get_pool().get_session();
+        let limit = Arc::new(BufferLimit::new(session.get_read_buffer_bytes() as u64));
         Self { index: Arc::new(index), limit, read_ahead: Mutex::default() }
     }
 

@@ -22,7 +22,7 @@ const VARIABLE_COUNT_MAX: u64 = 18;
 const GROWTH_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 
 pub(super) struct BufferLimit {
-    /// The option `get_buffer_bytes`.
+    /// The option `get_buffer_bytes`, within the process's memory bound.
     pub(super) bytes_max: u64,
     progress: Mutex<Progress>,
 }

@@ -87,10 +87,9 @@ impl GetQueue {
         if let Some(request) = request {
             if !state.has_worker {
                 let session = variable.checkpoint.container.get_pool().get_session();
-                let options = session.get_options();
                 let limit = match &variable.storage {
                     Storage::Streams(checkpoint, _) => checkpoint.limit.clone(),
-                    Storage::Array(_) => Arc::new(BufferLimit::new(options.get_buffer_bytes as u64)),
+                    Storage::Array(_) => Arc::new(BufferLimit::new(session.get_read_buffer_bytes() as u64)),
                 };
                 session.get_runtime().spawn(self.clone().run_worker(limit));
             }

@@ -141,6 +141,7 @@ impl Output {
 
     /// Starts a put or a declaration whose arguments have been accepted.
     pub(crate) async fn begin_call(&self) -> Result<OutputCall> {
+        self.object.get_container().get_pool().get_session().check_memory()?;
         let guard = self.queue.create_guard();
         let mut stream = self.stream.clone().lock_owned().await;
         // Checked under the lock, so that the flush of a commit misses no put.

@@ -14,13 +14,12 @@ use epochstore_protocol::{
 use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
 use epochstore_transport::Reply;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::sync::SemaphorePermit;
 
 use super::grants::WindowPermit;
 use super::receipts::ReceiptTable;
 use super::window::compute_cost;
 use crate::Session;
-use crate::budget::QueueHead;
+use crate::budget::{BytePermit, QueueHead};
 use crate::call::{Call, TimedOut, describe_server, find_layout, make_unexpected_reply_error};
 use crate::options::FRAGMENT_BYTES_TARGET;
 use crate::retry::Retrier;
@@ -50,8 +49,8 @@ pub(super) enum Admission<'a> {
 }
 
 struct Permits<'a> {
-    _parity: SemaphorePermit<'a>,
-    in_flight: Option<SemaphorePermit<'a>>,
+    _parity: BytePermit<'a>,
+    in_flight: Option<BytePermit<'a>>,
     window: Option<WindowPermit<'a>>,
     enqueue_time: Duration,
 }
