@@ -99,6 +99,7 @@ current ones.
 ## Storage
 
 - [storage-write-path](storage-write-path.md): group commit, segment reuse and buffers, against the disk's limit.
+- [overlapped-commits](overlapped-commits.md): writes during `fdatasync`, and telling several torn batches from corruption.
 - [storage-replica-log](storage-replica-log.md): one log or two for fragments and index records.
 - [storage-reads-and-reclamation](storage-reads-and-reclamation.md): merged reads and segment compaction.
 - [storage-recovery](storage-recovery.md): fast restarts, the fragment index, and the detection of lost records.

@@ -66,3 +66,9 @@ power losses, as did 1,000 random file damages. It does not model the loss of di
   next start. It now checks all headers and makes compaction move the records.
 - Compaction first dropped a fragment that it could not read, and nobody would have learned of the loss. It now keeps an empty
   record that reads as `Corrupt`, so that the scrub repairs it.
+
+## A full XFS with shared extents (open)
+
+After `cp -a` within XFS, an overwrite needs new blocks, so a start fails at its superblock. Truncating the 2 MiB spare file and repeating the write
+did not help: `reflinked_full_disk_blocks_start` failed with the same error, for a reason that was not examined. A segment would also need
+`FALLOC_FL_UNSHARE_RANGE` before its reuse, and the pool service's files are overwritten in the same way.

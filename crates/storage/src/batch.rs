@@ -5,18 +5,20 @@
 //! buffers, as whole blocks. A buffer can therefore be split between two batches at any fragment without a copy.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::IoSlice;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_protocol::{ReplicaKey, Span, Threshold, define_threshold};
+use epochstore_protocol::{FragmentId, Generation, ReplicaKey, Span, StripeScope, Threshold, define_threshold};
+use foldhash::HashMap;
 
+use crate::buffer::{BufferPart, IoBuffer};
 use crate::format::{
     BLOCK_BYTES, BatchDirectory, DataEntry, ENTRY_BYTES, Entry, Record, ReplicaState, align_down, align_up,
 };
 use crate::inventory::{Inventory, PinnedRecord};
 use crate::segments::get_footprint;
-use crate::staging::StagingBuffer;
+use crate::staging::{FragmentWrite, SealedBuffer};
 
 /// Up to this many staged bytes are copied behind the directory, which saves a block of padding on average.
 const COPIED_FRAGMENT_BYTES_MAX: Threshold<usize> = define_threshold!(128 << 10, 0..=4096);
@@ -32,6 +34,9 @@ struct Payload {
 /// Called once all earlier replica writes are durable.
 pub type ReplicaCallback = Box<dyn FnOnce() + Send>;
 
+/// Fragments that are being written, each with its highest generation.
+pub type FragmentGenerations = HashMap<(StripeScope, FragmentId), Generation>;
+
 /// The contents of one write.
 #[derive(Default)]
 pub struct DeviceBatch {
@@ -39,7 +44,12 @@ pub struct DeviceBatch {
     pub new_lineages: Vec<(u64, ReplicaKey)>,
     pub dead_lineages: Vec<u64>,
     /// How many fragments of each of the first staging buffers belong to the batch.
-    pub staged_counts: Vec<usize>,
+    staged_counts: Vec<usize>,
+    /// Those fragments and their total length, once the batch is encoded.
+    pub fragments: Vec<(FragmentWrite, Range<usize>)>,
+    pub fragment_bytes: usize,
+    /// The footprint of the relocations that the compactor has handed over.
+    pub relocated_bytes: usize,
     /// The room for further records, with their directory and summary entries.
     pub remaining_bytes: usize,
     /// See [`BatchSample::is_short`](crate::batch_limit::BatchSample::is_short).
@@ -51,12 +61,28 @@ pub struct DeviceBatch {
 
 /// A batch with its position in a segment.
 pub struct BatchLayout {
-    /// The payloads' entries, then the staged fragments' entries, then the states.
+    /// The payloads' entries, then the staged fragments' entries, then the states, then any durable offset.
     pub directory: BatchDirectory,
     /// The length of the directory and the copied payloads, in whole blocks.
     pub prefix_bytes: usize,
     /// The blocks of each staging buffer that follow the prefix. Empty if the fragments are copied.
     staged_ranges: Vec<Range<usize>>,
+}
+
+/// The memory from which the device reads a batch.
+pub struct BatchBuffers {
+    pub prefix: IoBuffer,
+    prefix_bytes: usize,
+    /// The staging buffers of the batch's fragments.
+    pub parts: Vec<Arc<BufferPart>>,
+    staged_ranges: Vec<Range<usize>>,
+}
+
+impl BatchBuffers {
+    pub fn iter_slices(&self) -> impl Iterator<Item = &[u8]> {
+        let staged = self.parts.iter().zip(&self.staged_ranges).map(|(part, range)| &part[range.clone()]);
+        [&self.prefix[..self.prefix_bytes]].into_iter().chain(staged).filter(|slice| !slice.is_empty())
+    }
 }
 
 impl DeviceBatch {
@@ -79,7 +105,7 @@ impl DeviceBatch {
     }
 
     /// Adds as many of the first staged fragments as fit, and returns whether all did.
-    pub fn add_staged(&mut self, buffers: &VecDeque<StagingBuffer>) -> bool {
+    pub fn add_staged(&mut self, buffers: &VecDeque<SealedBuffer>) -> bool {
         for buffer in buffers {
             let padding_bytes = 2 * BLOCK_BYTES;
             self.remaining_bytes = self.remaining_bytes.saturating_sub(padding_bytes);
@@ -100,15 +126,26 @@ impl DeviceBatch {
         true
     }
 
-    /// Places the batch at `offset` of a segment. Each fragment is written with the highest generation under which it
-    /// is stored, because the record with that generation is about to die.
-    pub fn compute_layout(&self, offset: u32, buffers: &VecDeque<StagingBuffer>, inventory: &Inventory) -> BatchLayout {
+    /// Places the batch at `offset` of a segment that is durable up to `durable_offset`. Each fragment is written with the
+    /// highest generation in `inventory` and `pending_fragments`, because the record with that generation is about to die.
+    pub fn compute_layout(
+        &self,
+        (offset, durable_offset): (u32, u32),
+        buffers: &VecDeque<SealedBuffer>,
+        inventory: &Inventory,
+        pending_fragments: &FragmentGenerations,
+    ) -> BatchLayout {
         let staged = || buffers.iter().zip(self.staged_counts.iter().copied());
-        let entry_count = self.payloads.len() + self.staged_counts.iter().sum::<usize>() + self.states.len();
+        let overlap = (durable_offset < offset).then_some(Entry::DurableOffset(durable_offset));
+        let entry_count =
+            self.payloads.len() + self.staged_counts.iter().sum::<usize>() + self.states.len() + overlap.iter().len();
         let mut entries = Vec::with_capacity(entry_count);
         let mut add_entry = |mut record, position: usize, length: usize, checksum| {
             if let Record::Fragment { scope, copy } = &mut record {
                 *copy = inventory.raise_generation(*scope, *copy);
+                if let Some(&generation) = pending_fragments.get(&(*scope, copy.fragment)) {
+                    copy.generation = copy.generation.max(generation);
+                }
             }
             let span = Span { start: offset + position as u32, length: length as u32 };
             entries.push(Entry::Data(DataEntry { record, span, checksum }));
@@ -140,19 +177,19 @@ impl DeviceBatch {
             position += written.len();
         }
 
-        entries.extend(self.states.iter().map(|(&key, &state)| Entry::Replica(key, state)));
+        entries.extend(self.states.iter().map(|(&key, &state)| Entry::Replica(key, state)).chain(overlap));
         let span = Span { start: offset, length: align_up(position) as u32 };
         BatchLayout { directory: BatchDirectory { span, entries }, prefix_bytes, staged_ranges }
     }
 
-    /// Fills `prefix`, which has `layout.prefix_bytes`, and returns the slices of the whole batch.
-    pub fn encode<'a>(
-        &self,
-        layout: &BatchLayout,
+    /// Fills `prefix`, which has at least `layout.prefix_bytes`, and moves the batch's fragments out of `buffers`.
+    pub fn encode(
+        &mut self,
+        layout: BatchLayout,
         salt: u64,
-        buffers: &'a VecDeque<StagingBuffer>,
-        prefix: &'a mut [u8],
-    ) -> Vec<IoSlice<'a>> {
+        buffers: &mut VecDeque<SealedBuffer>,
+        mut prefix: IoBuffer,
+    ) -> (BatchDirectory, BatchBuffers) {
         let mut position = 0;
         let mut append = |bytes: &[u8]| {
             prefix[position..position + bytes.len()].copy_from_slice(bytes);
@@ -165,9 +202,16 @@ impl DeviceBatch {
                 append(&buffer.buffer[buffer.get_range(count)]);
             }
         }
-        prefix[position..].fill(0);
-        let staged = buffers.iter().zip(&layout.staged_ranges).map(|(buffer, range)| &buffer.buffer[range.clone()]);
-        [&*prefix].into_iter().chain(staged).filter(|slice| !slice.is_empty()).map(IoSlice::new).collect()
+        let BatchLayout { directory, prefix_bytes, staged_ranges } = layout;
+        prefix[position..prefix_bytes].fill(0);
+        let mut parts = Vec::new();
+        for &count in &self.staged_counts {
+            self.fragments.extend(buffers[0].fragments.drain(..count));
+            parts.push(Arc::clone(&buffers[0].buffer));
+            buffers.pop_front_if(|staged| staged.fragments.is_empty());
+        }
+        self.fragment_bytes = self.fragments.iter().map(|(_, range)| range.len()).sum();
+        (directory, BatchBuffers { prefix, prefix_bytes, parts, staged_ranges })
     }
 
     /// Enters the durable batch in segment `slot` into the inventory.

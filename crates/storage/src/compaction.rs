@@ -15,7 +15,7 @@ use epochstore_protocol::{Error, compute_crc32c};
 use foldhash::HashSet;
 use smallvec::smallvec;
 
-use crate::batch::DeviceBatch;
+use crate::batch::{DeviceBatch, FragmentGenerations};
 use crate::format::Record;
 use crate::inventory::{PinnedRecord, RecordRelocation};
 use crate::read_request::{ReadCallback, ReadRequest};
@@ -23,7 +23,7 @@ use crate::segments::{UsedSegment, get_footprint};
 use crate::shared::Shared;
 use crate::space::Pressure;
 
-/// Upper bound of the bytes that are being read or wait for a batch, apart from one record.
+/// Upper bound of the bytes that are being read, wait for a batch or are being written, apart from one record.
 const BUFFERED_BYTES_MAX: usize = 4 << 20;
 /// The bytes of relocations in a batch that client fragments also wait for, while space is plentiful.
 const YIELDING_BYTES_MAX: usize = 256 << 10;
@@ -190,20 +190,30 @@ impl Compactor {
     }
 
     /// Moves relocations into `batch`, ahead of its staged fragments, so that a new copy of a fragment is always later
-    /// in the log than a relocation of the old one.
-    pub fn fill_batch(&mut self, batch: &mut DeviceBatch, are_fragments_waiting: bool) {
-        if self.relocations.is_empty() {
-            return;
-        }
+    /// in the log than a relocation of the old one. For that, it drops those of `pending_fragments`.
+    pub fn fill_batch(
+        &mut self,
+        batch: &mut DeviceBatch,
+        are_fragments_waiting: bool,
+        pending_fragments: &FragmentGenerations,
+    ) {
         let is_yielding = are_fragments_waiting && self.shared.get_space().get_pressure() == Pressure::Low;
         let mut budget_bytes = if is_yielding { YIELDING_BYTES_MAX } else { usize::MAX };
         while budget_bytes > 0
             && let Some(relocation) = self.relocations.pop_front_if(|next| batch.has_room(next.get_footprint()))
         {
-            self.buffered_bytes -= relocation.get_footprint();
+            batch.relocated_bytes += relocation.get_footprint();
             budget_bytes = budget_bytes.saturating_sub(relocation.get_footprint());
-            self.add_relocation(batch, relocation);
+            match relocation.source.record {
+                Record::Fragment { scope, copy } if pending_fragments.contains_key(&(scope, copy.fragment)) => {}
+                _ => self.add_relocation(batch, relocation),
+            }
         }
+    }
+
+    /// Notes that `batch` is durable or had no entries. Until then a new pass would plan its records again.
+    pub fn release_relocations(&mut self, batch: &DeviceBatch) {
+        self.buffered_bytes -= batch.relocated_bytes;
     }
 
     fn add_relocation(&mut self, batch: &mut DeviceBatch, RecordRelocation { source, bytes }: RecordRelocation) {

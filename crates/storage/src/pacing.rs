@@ -55,15 +55,17 @@ impl Pacer {
         self.shared.expected_commit_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
     }
 
-    /// Lets the queued work grow into a larger batch while the device is congested.
-    pub fn wait_for_batch(&mut self) {
+    /// Lets the queued work grow into a larger batch while the device is congested. It only updates the
+    /// published estimate unless `is_idle`.
+    pub fn wait_for_batch(&mut self, is_idle: bool) {
         if self.last_commit_at.elapsed() > self.expected_commit_duration {
             self.expected_commit_duration = Duration::ZERO;
         }
         self.publish_expected_duration(self.expected_commit_duration);
         let delay = (self.expected_commit_duration / BATCH_DELAY_DIVISOR).min(BATCH_DELAY_MAX);
         let staged_bytes = self.shared.staged_bytes.load(Ordering::Relaxed);
-        if delay >= BATCH_DELAY_MIN
+        if is_idle
+            && delay >= BATCH_DELAY_MIN
             && staged_bytes < DELAYED_BATCH_BYTES_MAX
             && (staged_bytes > 0 || !self.shared.queues.lock().replica_requests.is_empty())
         {

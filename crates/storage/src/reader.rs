@@ -5,7 +5,7 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::{Arc, Once, atomic::Ordering};
 use std::time::{Duration, Instant};
 use std::{mem, slice, thread};
 
@@ -418,10 +418,19 @@ impl Drop for ReaderThread {
 }
 
 fn create_ring() -> Option<IoUring> {
+    static WARNING: Once = Once::new();
     // A seccomp policy may permit creating a ring but not using it.
     let ring = IoUring::new(QUEUE_DEPTH as u32)
         .and_then(|ring| ring.submit().map(|_| ring))
-        .inspect_err(|error| tracing::debug!(%error, "io_uring is unavailable; reading with pread"))
+        .inspect_err(|error| {
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    %error,
+                    "io_uring is unavailable, so each target reads one request at a time; permit it in the seccomp profile \
+                     and in kernel.io_uring_disabled"
+                );
+            });
+        })
         .ok()?;
     // A kernel worker only resubmits reads that found the device queue full, so one is enough. Old kernels refuse this.
     let _ = ring.submitter().register_iowq_max_workers(&mut [1, 1]);

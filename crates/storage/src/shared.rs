@@ -35,6 +35,8 @@ pub struct Queues {
     pub relocations: Vec<RecordRelocation>,
     /// Whether anything changed since the writer last looked.
     pub is_signaled: bool,
+    /// With fewer [`Shared::staged_bytes`], the waiting writer could not start a batch.
+    pub wakeup_staged_bytes: u64,
     /// Whether the writer must exit once the queues are empty.
     pub is_closing: bool,
     /// Set by the writer when it exits. Nothing is queued afterwards.
@@ -65,7 +67,7 @@ pub struct Shared {
     pub is_renewal_requested: AtomicBool,
     /// Whether the file system refuses new segments. A quota or a lack of inodes does not show in its free space.
     pub is_allocation_refused: AtomicBool,
-    /// Since when the writer has had work without completing any.
+    /// Since when the writer has had work without completing any, or its oldest operation has run.
     pub busy_since: Mutex<Option<Instant>>,
     pub commit_latency_microseconds: AtomicU64,
     pub commit_observer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
@@ -118,6 +120,18 @@ impl Shared {
         queues.is_signaled = true;
         drop(queues);
         self.work_queued.notify_one();
+        result
+    }
+
+    /// Like [`Self::signal_writer`] for the contents of a batch, but wakes the writer only if it can start one.
+    pub fn queue_writes<T>(&self, update: impl FnOnce(&mut Queues) -> T) -> T {
+        let mut queues = self.queues.lock();
+        let result = update(&mut queues);
+        if self.staged_bytes.load(Ordering::Relaxed) >= queues.wakeup_staged_bytes {
+            queues.is_signaled = true;
+            drop(queues);
+            self.work_queued.notify_one();
+        }
         result
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use epochstore_protocol::{CopyId, Result, StripeScope};
 use foldhash::HashMap;
@@ -56,13 +57,16 @@ pub struct FragmentWrite {
 }
 
 /// Adjacent fragments in a part of a huge page, which starts at a block boundary.
-pub struct StagingBuffer {
-    pub buffer: BufferPart,
+pub struct StagingBuffer<B = BufferPart> {
+    pub buffer: B,
     /// The unwritten fragments and their ranges in `buffer`, in ascending order.
     pub fragments: VecDeque<(FragmentWrite, Range<usize>)>,
 }
 
-impl StagingBuffer {
+/// A buffer that callers no longer fill. The batches that write its fragments share it.
+pub type SealedBuffer = StagingBuffer<Arc<BufferPart>>;
+
+impl<B> StagingBuffer<B> {
     /// Returns the range that the first `count` fragments cover. `count` is at least 1.
     pub fn get_range(&self, count: usize) -> Range<usize> {
         self.fragments[0].1.start..self.fragments[count - 1].1.end
@@ -119,17 +123,18 @@ impl Staging {
     }
 
     /// Removes the oldest fragments. Callers keep filling the rest of the last page.
-    pub fn take_buffer(&mut self) -> Option<StagingBuffer> {
+    pub fn take_buffer(&mut self) -> Option<SealedBuffer> {
         let mut staged = self.buffers.pop_front_if(|first| !first.fragments.is_empty())?;
         if self.buffers.is_empty() {
             let buffer = staged.buffer.split_off(align_up(staged.get_end()));
             self.buffers.push_back(StagingBuffer { buffer, fragments: VecDeque::new() });
         }
-        Some(staged)
+        Some(SealedBuffer { buffer: Arc::new(staged.buffer), fragments: staged.fragments })
     }
 
-    /// Takes back a part that has been written. A page without fragments starts over.
-    pub fn return_part(&mut self, part: BufferPart) {
+    /// Takes back a part if this is its last user. A page without fragments starts over.
+    pub fn return_part(&mut self, part: Arc<BufferPart>) {
+        let Some(part) = Arc::into_inner(part) else { return };
         self.release_part(part);
         if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty() && last.buffer.is_last_part()) {
             self.release_part(unused.buffer);

@@ -163,7 +163,7 @@ impl Target {
         let range = staged.get_end()..staged.get_end() + length;
         let result = fill(&mut staged.buffer[range.clone()]);
         let on_durable = Box::new(on_durable);
-        let refusal = self.shared.signal_writer(|queues| {
+        let refusal = self.shared.queue_writes(|queues| {
             let admission = queues.stop_reason.clone().map_or_else(|| self.shared.check_access(), Err);
             let refusal = match admission.and(result) {
                 Ok(checksum) => {
@@ -440,7 +440,7 @@ impl Target {
             self.shared.queued_record_bytes.fetch_add(write.get_record_bytes(), Ordering::Relaxed);
         });
         let mut requests = writes.chain([ReplicaRequest::Notify(Box::new(on_durable))]);
-        self.shared.signal_writer(|queues| {
+        self.shared.queue_writes(|queues| {
             if queues.stop_reason.is_none() {
                 queues.replica_requests.extend(&mut requests);
             }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use bytes::Bytes;
 use epochstore_protocol::{Error, Generation, RecoveredReplica, ReplicaKey, ReplicaWrite, Result};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use super::DiskSimulation;
 use super::fixture::*;
 use crate::disk::Disk;
 use crate::{Priority, Target};
@@ -35,9 +36,8 @@ struct Model {
 }
 
 /// The writes of one step, whose outcomes are not known yet.
-#[derive(Default)]
 struct Outstanding {
-    stores: Vec<(u32, Generation, Bytes, Receiver<Result<()>>)>,
+    store_sender: Sender<(u32, Generation, Bytes, Result<()>)>,
     replica_writes: Vec<Receiver<()>>,
 }
 
@@ -46,9 +46,10 @@ impl Model {
         let (number, generation) = (random.random_range(0..FRAGMENT_COUNT), random.random_range(1..9));
         let length_max = if random.random() { 512 << 10 } else { 5000 };
         let bytes = generate_bytes(random.random(), random.random_range(1..length_max));
-        self.fragments.entry(number).or_default().versions.push(bytes.clone());
-        let outcome = start_store(target, number, generation, &bytes, Priority::Client);
-        outstanding.stores.push((number, Generation(generation), bytes, outcome));
+        let (sender, version) = (outstanding.store_sender.clone(), bytes.clone());
+        let on_durable = move |result| sender.send((number, Generation(generation), version, result)).unwrap();
+        let (scope, copy) = (get_scope(number), get_copy(number, generation));
+        pollster::block_on(target.store_fragment(scope, copy, &bytes, Priority::Client, on_durable));
     }
 
     fn start_replica_write(&mut self, target: &Target, random: &mut StdRng, outstanding: &mut Outstanding) {
@@ -76,24 +77,33 @@ impl Model {
         outstanding.replica_writes.push(receiver);
     }
 
-    fn run_step(&mut self, target: &Target, random: &mut StdRng) {
-        let mut outstanding = Outstanding::default();
+    fn run_step(&mut self, target: &Target, random: &mut StdRng, write_count_end: u32) {
+        let (store_sender, store_receiver) = mpsc::channel();
+        let mut outstanding = Outstanding { store_sender, replica_writes: Vec::new() };
         let deleted_number = random.random_range(0..FRAGMENT_COUNT);
         delete_fragment(target, deleted_number);
         self.fragments.entry(deleted_number).or_default().generation_min = None;
-        for _ in 0..random.random_range(1..12) {
+        for _ in 0..random.random_range(1..write_count_end) {
             match random.random_range(0..3) {
                 0 => self.start_replica_write(target, random, &mut outstanding),
                 _ => self.start_store(target, random, &mut outstanding),
             }
         }
-        for (number, generation, bytes, outcome) in outstanding.stores {
-            if outcome.recv_timeout(TIMEOUT).unwrap().is_ok() {
-                let fragment = self.fragments.get_mut(&number).unwrap();
+        drop(outstanding.store_sender);
+        // Concurrent stores take effect in the order of their acknowledgments, which staging can make differ from that of
+        // the calls. A failed one may be later in the log than all of those, even if it was reported first.
+        let mut outcomes = Vec::from_iter(std::iter::from_fn(|| match store_receiver.recv_timeout(TIMEOUT) {
+            Err(mpsc::RecvTimeoutError::Disconnected) => None,
+            outcome => Some(outcome.unwrap()),
+        }));
+        outcomes.sort_by_key(|(.., result)| result.is_err());
+        for (number, generation, bytes, result) in outcomes {
+            let fragment = self.fragments.entry(number).or_default();
+            if result.is_ok() {
                 fragment.generation_min = fragment.generation_min.max(Some(generation));
-                let index = fragment.versions.iter().position(|version| version.as_ptr() == bytes.as_ptr()).unwrap();
-                fragment.versions.drain(..index);
+                fragment.versions.clear();
             }
+            fragment.versions.push(bytes);
         }
         let acknowledged_count =
             outstanding.replica_writes.iter().filter(|done| done.recv_timeout(TIMEOUT).is_ok()).count();
@@ -132,7 +142,7 @@ fn run_power_losses(seed: u64, is_sync_skipped: bool) -> std::result::Result<(),
         let disk = target.shared.disk.clone();
         disk.faults.simulation.lock().remaining_operation_count = Some(random.random_range(0..40));
         while target.get_failure().is_none() {
-            model.run_step(&target, &mut random);
+            model.run_step(&target, &mut random, 12);
         }
         assert!(matches!(pollster::block_on(target.wait_for_failure()), Error::Io(_)));
         drop(target);
@@ -149,6 +159,74 @@ fn power_loss_keeps_acknowledged_writes() {
     for seed in 0..get_seed_count(8) {
         assert_eq!(run_power_losses(seed, false), Ok(()), "seed={seed}");
     }
+}
+
+/// How often the power losses of [`run_overlapped_power_losses`] have met each situation.
+#[derive(Debug, Default)]
+struct Coverage {
+    several_batches: usize,
+    several_segments: usize,
+    interrupted_recoveries: usize,
+}
+
+/// Starts a target on a disk that continues `simulation`.
+fn start_target(fixture: &Fixture, simulation: DiskSimulation) -> (Arc<Disk>, Result<(Target, Vec<RecoveredReplica>)>) {
+    let disk = Arc::new(Disk::open(&fixture.options.directory).unwrap());
+    *disk.faults.simulation.lock() = simulation;
+    let result = Target::start(disk.clone(), &fixture.options, fixture.tuning).inspect_err(|_| disk.unlock());
+    (disk, result)
+}
+
+/// Every batch may overlap the earlier ones. A failure is a power loss, one failed operation before a power loss, or the
+/// end of the process, whose unsynchronized writes a power loss then meets during recovery or later.
+fn run_overlapped_power_losses(seed: u64, coverage: &mut Coverage) -> std::result::Result<(), String> {
+    let (mut random, mut fixture) = (StdRng::seed_from_u64(seed), Fixture::new());
+    fixture.tuning.overlap_bytes_min = 0;
+    let mut model = Model { replica_history: vec![Replicas::new()], ..Model::default() };
+    let (mut target, _) = fixture.open_target();
+    for _ in 0..8 {
+        let disk = target.shared.disk.clone();
+        let mut simulation = disk.faults.simulation.lock();
+        simulation.remaining_operation_count = Some(random.random_range(0..50));
+        simulation.is_failure_transient = random.random_bool(0.3);
+        simulation.latency_random = Some(StdRng::seed_from_u64(random.random()));
+        drop(simulation);
+        while target.get_failure().is_none() {
+            model.run_step(&target, &mut random, 60);
+        }
+        drop(target);
+        let mut simulation = mem::take(&mut *disk.faults.simulation.lock());
+        let (segment_count, batch_count) = simulation.count_unsynced_batches();
+        coverage.several_batches += usize::from(batch_count > 1);
+        coverage.several_segments += usize::from(segment_count > 1);
+        let recovered;
+        (target, recovered) = loop {
+            if simulation.is_failure_transient || random.random_bool(0.8) {
+                mem::take(&mut simulation).cut_power(&mut random);
+            }
+            simulation.remaining_operation_count = Some(random.random_range(0..12));
+            match start_target(&fixture, simulation) {
+                (_, Ok(started)) => break started,
+                (disk, Err(error)) => {
+                    assert!(error.to_string().contains("os error 5"), "seed={seed}: {error}");
+                    coverage.interrupted_recoveries += 1;
+                    simulation = mem::take(&mut *disk.faults.simulation.lock());
+                }
+            }
+        };
+        model.check_recovery(&target, recovered)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn power_losses_among_overlapping_batches_and_during_recovery_keep_acknowledged_writes() {
+    let mut coverage = Coverage::default();
+    for seed in 0..get_seed_count(16) {
+        assert_eq!(run_overlapped_power_losses(seed, &mut coverage), Ok(()), "seed={seed}");
+    }
+    let Coverage { several_batches, several_segments, interrupted_recoveries } = coverage;
+    assert!(several_batches > 0 && several_segments > 0 && interrupted_recoveries > 0, "{coverage:?}");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod damage;
 pub(crate) mod fixture;
 mod format;
 mod interface;
+mod overlap;
 mod read_errors;
 mod reclamation;
 mod simulation;
