@@ -94,6 +94,13 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
             wait_for_cleanup(native.start_wait_for_gets())
         self._raise_get_error()
 
+    def load_stored_sizes(self) -> dict[str, int]:
+        """Return each variable's bytes after compression and before parity. This reads a little of every writer's data.
+
+        Incremental variables are absent, and so are all of a checkpoint of release 0.5.0 or earlier.
+        """
+        return self._get_native().load_stored_sizes()
+
     def wait_for_gets(self) -> None:
         """Return when every `start_get` of this process on this checkpoint's variables has filled its output.
 

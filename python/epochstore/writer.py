@@ -67,6 +67,8 @@ class CheckpointInfo(NamedTuple):
     """The bytes of all elements of its variables. `None` if it is incomplete, or was deleted during the listing."""
     duration_seconds: float | None
     """The time from its beginning until its commit took the snapshot. `None` if it is incomplete."""
+    stored_bytes: int | None
+    """Its bytes after compression and before parity. `None` if it is incomplete, or from release 0.5.0 or earlier."""
 
     @property
     def is_complete(self) -> bool:

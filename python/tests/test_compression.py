@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import pickle
 
+import numpy as np
 import pytest
 
 import epochstore
-from local_pool import LocalPool
+from local_pool import LocalPool, generate_incompressible
 
 
 def test_container_keeps_its_setting_until_it_is_changed(local_pool: LocalPool, run: epochstore.Run) -> None:
@@ -45,3 +46,47 @@ def test_setting_is_part_of_the_definition(run: epochstore.Run) -> None:
     with run.open_checkpoint() as reader:
         assert {name: reader[name].compression for name in settings} == settings
         assert (reader["total"].is_incremental, reader["total"].compression) == (True, "none")
+
+
+@pytest.mark.parametrize("container_setting", ["auto", "none", "max"])
+def test_settings_decide_the_stored_bytes(local_pool: LocalPool, run: epochstore.Run, container_setting: str) -> None:
+    run = run.pool.container(run.name + "-set", create=True, compression=container_setting)
+    # The values repeat, which only the search of "max" finds.
+    repeating = np.resize(generate_incompressible(1, 61, "u4"), 1 << 18)
+    fields = {"constant": np.ones(1 << 18, "u4"), "repeating": repeating}
+    settings = [None, "auto", "none", "max"]
+    with run.begin_checkpoint(1) as checkpoint:
+        for name, values in fields.items():
+            for setting in settings:
+                checkpoint.define(f"{name}-{setting}", values.shape, "u4", compression=setting)
+                # A worker gets both settings from the handle and the definition.
+                with pickle.loads(pickle.dumps(checkpoint)) as worker:
+                    worker[f"{name}-{setting}"][:] = values
+    with run.open_checkpoint() as reader:
+        sizes = reader.load_stored_sizes()
+        for name, values in fields.items():
+            for setting in settings:
+                assert np.array_equal(reader[f"{name}-{setting}"][:], values)
+                is_compressed = (setting or container_setting) in (("auto", "max") if name == "constant" else ("max",))
+                size = sizes[f"{name}-{setting}"]
+                assert size < values.nbytes / 20 if is_compressed else size == values.nbytes, (name, setting)
+    [info] = run.list_checkpoints()
+    assert info.size_bytes is not None and info.stored_bytes is not None
+    assert sum(sizes.values()) <= info.stored_bytes < sum(sizes.values()) + 50_000
+    listing = local_pool.run_command("checkpoint", "list", run.name).decode()
+    assert listing.split()[-1] == f"{info.size_bytes / info.stored_bytes:.2f}"
+    description = local_pool.run_command("checkpoint", "describe", run.name).decode()
+    rows = {row[0]: row for row in map(str.split, description.splitlines()) if row}
+    assert rows["constant-none"][-4:] == ["1.00", "-,", "compression", "none"]
+    assert rows["repeating-max"][-4] == f"{repeating.nbytes / sizes['repeating-max']:.2f}"
+
+
+def test_quota_counts_stored_bytes(local_pool: LocalPool, run: epochstore.Run) -> None:
+    local_pool.run_command("container", "set-quota", run.name, "4MiB")
+    for step in range(4):
+        with run.begin_checkpoint(step) as checkpoint:
+            checkpoint.define("field", 2 << 20, "f8")[:] = step
+    with pytest.raises(epochstore.NoSpaceError, match="quota"):
+        for step in range(4, 8):
+            with run.begin_checkpoint(step) as checkpoint:
+                checkpoint.define("field", 2 << 20, "f8", compression="none")[:] = step

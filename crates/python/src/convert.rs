@@ -71,13 +71,13 @@ pub(crate) fn import_hyperslab((start, count, step): HyperslabTuple) -> Hypersla
     Hyperslab { start: start.into(), count: count.into(), step: step.into() }
 }
 
-/// Id, step, the epoch of a complete checkpoint, whether it is pinned, its bytes and its duration in seconds.
-pub(crate) type InfoTuple = (u64, i64, Option<u64>, bool, Option<u64>, Option<f64>);
+/// Id, step, the epoch of a complete checkpoint, whether it is pinned, its bytes, its duration in seconds and its stored bytes.
+pub(crate) type InfoTuple = (u64, i64, Option<u64>, bool, Option<u64>, Option<f64>, Option<u64>);
 
 pub(crate) fn export_info(info: CheckpointInfo) -> InfoTuple {
     let duration_seconds = info.get_duration().map(|duration| duration.as_secs_f64());
     let epoch = info.snapshot.map(|snapshot| snapshot.epoch.0);
-    (info.id, info.step, epoch, info.is_pinned, info.size_bytes, duration_seconds)
+    (info.id, info.step, epoch, info.is_pinned, info.size_bytes, duration_seconds, info.stored_bytes)
 }
 
 /// Name, epoch, and expiry time in seconds since 1970.

@@ -56,6 +56,10 @@ impl NativeReader {
         Ok(variables.into_iter().map(|variable| NativeVariableReader(variable.into())).collect())
     }
 
+    fn load_stored_sizes(&self, py: Python<'_>) -> PyResult<std::collections::BTreeMap<String, u64>> {
+        block_on(py, async || self.0.load_stored_sizes().await)
+    }
+
     fn open_variable(&self, py: Python<'_>, name: &str) -> PyResult<NativeVariableReader> {
         Ok(NativeVariableReader(block_on(py, async || self.0.open_variable(name).await)?.into()))
     }

@@ -1,5 +1,6 @@
 //! `checkpoint`: the checkpoints of a run, their variables, and their retention.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
@@ -106,20 +107,46 @@ async fn print_checkpoints(run: &Run) -> Result<()> {
         let size = info.size_bytes.map_or("-".to_owned(), format_bytes);
         let duration = info.get_duration().map_or("-".to_owned(), |time| format!("{:.3} s", time.as_secs_f64()));
         let snapshot_name = info.snapshot.map_or("-".to_owned(), |snapshot| snapshot.name);
-        [info.step.to_string(), state.to_owned(), begin_time, info.id.to_string(), snapshot_name, size, duration]
+        let [stored, ratio] = format_stored_size(info.size_bytes.unwrap_or(0), info.stored_bytes);
+        [
+            info.step.to_string(),
+            state.to_owned(),
+            begin_time,
+            info.id.to_string(),
+            snapshot_name,
+            size,
+            duration,
+            stored,
+            ratio,
+        ]
     });
-    print_table(["STEP", "STATE", "BEGAN", "ID", "SNAPSHOT", "SIZE", "DURATION"], rows.collect())
+    print_table(["STEP", "STATE", "BEGAN", "ID", "SNAPSHOT", "SIZE", "DURATION", "STORED", "RATIO"], rows.collect())
+}
+
+/// Returns the stored bytes, and the ratio of `size_bytes` to them.
+fn format_stored_size(size_bytes: u64, stored_bytes: Option<u64>) -> [String; 2] {
+    let ratio =
+        stored_bytes.filter(|&byte_count| byte_count > 0).map(|byte_count| size_bytes as f64 / byte_count as f64);
+    [stored_bytes.map(format_bytes), ratio.map(|ratio| format!("{ratio:.2}"))]
+        .map(|text| text.unwrap_or_else(|| "-".to_owned()))
 }
 
 async fn describe_checkpoint(checkpoint: &CheckpointReader) -> Result<()> {
     let (variables, attributes) = tokio::try_join!(checkpoint.list_variables(), checkpoint.list_attributes())?;
+    // These need the end of every stream, and a checkpoint that has lost one must still be described.
+    let stored_sizes = checkpoint.load_stored_sizes().await.unwrap_or_else(|error| {
+        eprintln!("warning: the stored sizes are unknown: {error}");
+        BTreeMap::new()
+    });
     print_line(format!(
         "step {}, id {}, epoch {}\n",
         checkpoint.get_step(),
         checkpoint.get_id(),
         checkpoint.get_epoch()
     ))?;
-    print_table(["VARIABLE", "TYPE", "SHAPE", "SIZE", "FILL"], variables.iter().map(describe_variable).collect())?;
+    let rows =
+        variables.iter().map(|variable| describe_variable(variable, stored_sizes.get(variable.get_name()).copied()));
+    print_table(["VARIABLE", "TYPE", "SHAPE", "SIZE", "STORED", "RATIO", "FILL"], rows.collect())?;
     if !attributes.is_empty() {
         print_line("")?;
     }
@@ -129,7 +156,7 @@ async fn describe_checkpoint(checkpoint: &CheckpointReader) -> Result<()> {
     print_table(["OWNER", "ATTRIBUTE", "VALUE"], rows.collect())
 }
 
-fn describe_variable(variable: &VariableReader) -> [String; 5] {
+fn describe_variable(variable: &VariableReader, stored_bytes: Option<u64>) -> [String; 7] {
     let definition = variable.get_definition();
     let dimensions =
         definition.shape.iter().enumerate().map(|(index, length)| match definition.dimension_names.get(index) {
@@ -138,13 +165,17 @@ fn describe_variable(variable: &VariableReader) -> [String; 5] {
         });
     let fill = definition.fill_value.as_ref().map_or("-".to_owned(), |fill| definition.data_type.format_element(fill));
     let suffix = if definition.is_incremental { ", incremental" } else { "" };
+    let setting = definition.compression.map_or(String::new(), |setting| format!(", compression {setting}"));
+    let [stored, ratio] = format_stored_size(definition.compute_size_bytes(), stored_bytes);
     let name = variable.get_name().to_owned();
     [
         name,
         definition.data_type.to_string(),
         format!("({})", format_list(dimensions)),
         format_bytes(definition.compute_size_bytes()),
-        fill + suffix,
+        stored,
+        ratio,
+        fill + suffix + &setting,
     ]
 }
 

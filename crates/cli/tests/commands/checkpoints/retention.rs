@@ -31,7 +31,7 @@ async fn retention_spares_pinned_and_open_checkpoints_and_commits_overlap() {
     let listing = shell.get_text("checkpoint list storm");
     assert_eq!(listing.lines().count(), 2);
     let seconds = run.list_checkpoints().await.unwrap()[0].get_duration().unwrap().as_secs_f64();
-    assert!(seconds > 0.0 && listing.ends_with(&format!("  4 B   {seconds:.3} s\n")), "{listing}");
+    assert!(seconds > 0.0 && listing.contains(&format!("  4 B   {seconds:.3} s  ")), "{listing}");
 }
 
 #[tokio::test]
