@@ -20,6 +20,7 @@ current ones.
 - [writer-streams](writer-streams.md): checkpoints as one stream per rank, with a manifest that the commit merges.
 - [stream-format](stream-format.md): the block index of compressed streams, tiles against rows, and the choice of effort.
 - [fused-encoding](fused-encoding.md): checksums and parities in one pass.
+- [block-codec](block-codec.md): predictors and bit packing that match entropy coders, and the compression settings.
 - [checkpoint-fixed-costs](checkpoint-fixed-costs.md): defines, schemas, tickets and round trips that do not depend on a checkpoint's bytes.
 - [shared-commit](shared-commit.md): the commit that completes while the model computes.
 - [close-records](close-records.md): the evidence that a checkpoint's writers have finished, and its cost.
