@@ -85,10 +85,11 @@ Two such pools ran at once, on 16 cores each. 0.5.0 restarted the first at 72% t
 
 - **The target of 85% of the bare loop is missed.** Stores now keep 14 of 16 cores busy. Of the server's samples, the copy has 21% to 28%,
   the checksum 9%, and sending grants and receipts 11% to 22%, which on loopback includes waking the client.
-- **Fragments of 1008 KiB cost 40% less processor time, but are slower**, with ten cores idle. I did not find what limits them. The largest
-  window holds only 64 of them. Socket buffers that fit one gave 9.3 against 7.7 GB/s, in one run on a disturbed machine.
+- **Fragments of 1008 KiB are limited by the largest window**, which holds only 64 of them, and ten cores are idle. In single runs, a bound of
+  256 MiB gave 14.7 and 15.3 GB/s (0.81 CPU s/GB) against 5.2 and 9.2, with a bare loop of 20.0. Larger receive buffers alone gave 8.7. The bound should
+  count transfers, but the budget of 128 MiB for partial payloads must then grow with it, and that was not tested.
 - **Several fragments per grant** were not built. A rank of the main job has about one fragment outstanding at a server, so there would be
   nothing to combine unless it kept several stripes of one group in flight.
 - Of a fetch's samples, 45% are in the kernel's send. The server still waits for the runtime's timer lock, because each paced reply polls its socket.
-- On that disturbed machine, a larger or smaller bound of the window, fewer unread bytes per target, more concurrent payloads per target
+- With 256 KiB, on a disturbed machine, a larger or smaller bound of the window, fewer unread bytes per target, more concurrent payloads per target
   and more frequent polls of the runtime's I/O driver showed no gain.
