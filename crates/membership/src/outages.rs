@@ -25,9 +25,9 @@ const LONG_OUTAGE_ROUND_COUNT: usize = 160;
 const PENDING_ROUND_COUNT_MAX: usize = 256;
 /// A probe is lost once the answer to a later one is this old.
 const REORDERING_DELAY: Duration = Duration::from_millis(200);
-/// This many consecutive rounds without an answer start an outage.
+/// This many consecutive rounds without an answer start an outage, and one complete round ends it.
 const LOST_ROUND_COUNT_MIN: usize = 3;
-/// This many consecutive complete rounds end it.
+/// After this many consecutive complete rounds, a round has one probe again.
 const COMPLETE_ROUND_COUNT_MIN: usize = 2;
 /// An outage costs its duration and TCP's least retransmission timeout, but at most the time that an exclusion takes.
 const OUTAGE_COST_MIN: Duration = Duration::from_millis(200);
@@ -92,13 +92,12 @@ struct Outage {
     cost: Duration,
 }
 
-/// Consecutive rounds of one kind, up to the last evaluated one.
+/// Consecutive lost rounds, up to the last evaluated one.
 #[derive(Clone, Copy, Default)]
 struct RoundSeries {
     lost_count: usize,
     /// The duration of the lost rounds that no outage includes yet.
     lost_duration: Duration,
-    complete_count: usize,
 }
 
 /// The outages of one server's link.
@@ -145,7 +144,9 @@ impl OutageMonitor {
                 *peer_cost = Some(cost);
                 round.answers |= 1 << index;
                 if round.first_answer_time.is_none() {
-                    (round.first_answer_time, self.round_trip) = (Some(now), now.saturating_sub(round.send_time));
+                    round.first_answer_time = Some(now);
+                    // One late answer before an outage must not make the rounds miss the next service.
+                    self.round_trip = now.saturating_sub(round.send_time).min(2 * self.round_trip + ROUND_INTERVAL_MIN);
                 }
                 None
             }
@@ -186,7 +187,8 @@ impl OutageMonitor {
         }
         let is_reachable = map.get_server(server).is_some_and(|entry| entry.is_reachable());
         let has_answer = self.pending_rounds.back().is_some_and(|round| round.answers != 0);
-        let is_report_due = has_answer
+        // A short service may end before the next round, so an urgent report does not wait for an answer.
+        let is_report_due = (is_reachable || has_answer)
             && self.is_flapping(now)
             && self.report_time.is_none_or(|time| time + REPORT_INTERVALS[usize::from(!is_reachable)] <= now);
         if is_report_due {
@@ -297,14 +299,15 @@ impl OutageMonitor {
         let (series, is_lost) = (self.series, round.answers == 0);
         self.partial_fraction += (f64::from(!is_lost && !round.is_complete()) - self.partial_fraction) / 16.0;
         if !is_lost {
-            let complete_count = if round.is_complete() { series.complete_count + 1 } else { 0 };
-            self.series = RoundSeries { complete_count, ..RoundSeries::default() };
-            self.is_outage_open &= complete_count < COMPLETE_ROUND_COUNT_MIN;
+            self.series = RoundSeries::default();
+            // Random loss cannot cause a long outage, so any answer ends one.
+            self.is_outage_open &=
+                !round.is_complete() && self.outages.back().is_some_and(|outage| outage.cost < OUTAGE_COST_MAX);
             return;
         }
         self.activity_deadline = self.activity_deadline.max(round.send_time + LOSS_ACTIVITY_DURATION);
         let (lost_count, lost_duration) = (series.lost_count + 1, series.lost_duration + round.duration);
-        self.series = RoundSeries { lost_count, lost_duration, complete_count: 0 };
+        self.series = RoundSeries { lost_count, lost_duration };
         if lost_count >= LOST_ROUND_COUNT_MIN {
             let is_continued = std::mem::replace(&mut self.is_outage_open, true);
             let cost = self.outages.pop_back_if(|_| is_continued).map_or(OUTAGE_COST_MIN, |outage| outage.cost);

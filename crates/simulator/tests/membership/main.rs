@@ -180,6 +180,32 @@ fn overloaded_host_excludes_nobody_and_a_paused_observer_blames_nobody() {
     }
 }
 
+#[test]
+fn flapping_rack_with_a_short_service_is_excluded_on_a_loaded_host() {
+    struct LoadedHost(Flapping, Pauses);
+    impl Faults for LoadedHost {
+        fn is_lost(&self, now: Duration, sender: ServerId, receiver: ServerId, rng: &mut StdRng) -> bool {
+            self.0.is_lost(now, sender, receiver, rng)
+        }
+
+        fn is_paused(&self, now: Duration, server: ServerId) -> bool {
+            self.1.is_paused(now, server)
+        }
+    }
+    let durations = Vec::from_iter((0..16).map(|seed| {
+        let fault =
+            Flapping { servers: RACK, outage: 2 * SECOND, service: [SECOND / 10, SECOND * 2 / 5][seed as usize % 2] };
+        let (mut pool, faults) =
+            (Pool::from_seed(seed), LoadedHost(fault, Pauses::from_seed(seed, |_| SECOND * 3 / 10)));
+        while pool.now < 55 * SECOND && !RACK.clone().all(|id| pool.is_down(ServerId(id))) {
+            let end_time = pool.now + STEP;
+            run_until(&mut pool, end_time, &faults, RACK, &format!("seed={seed}"));
+        }
+        (pool.now - FAULT_TIMES.start).as_secs()
+    }));
+    assert!(durations.iter().all(|&seconds| seconds < 20), "durations={durations:?}");
+}
+
 /// Prints the table of `journal/flapping-links.md` with `--no-capture`.
 #[test]
 fn exclusion_bounds_the_checkpoint_time_and_substitution_by_writers_does_not() {
