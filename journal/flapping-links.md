@@ -39,7 +39,7 @@ Lost and late are different. A paused or starved peer answers every probe in the
 the answer to a later one is 0.2 s old, and an outage has the length of the planned intervals, not of the wall time.
 
 After a late ping, a server probes six peers in other domains every 25 ms: one of them per round, and all after a loss. Three rounds without any answer start
-an outage, and two nearly complete ones end it. With 30% loss in each direction, a full round is lost with a probability of 1.8%. Random loss also stretches the interval, up to tenfold.
+an outage, and a nearly complete one ends it, or any answer if it was long. With 30% loss in each direction, a full round is lost with a probability of 1.8%. Random loss also stretches the interval, up to tenfold.
 The six peers measure their own links meanwhile, and most must have under a third of the outages. So a flapping core switch excludes nobody.
 
 Two long outages are needed, because one that has ended may never return. That costs a flapping link one more period than a dead one, if its outages are shorter than the timeout.
@@ -48,6 +48,10 @@ Two wrong guesses showed in the sweep:
 
 - The rounds stopped at the first answers. An outage of 0.1 s is almost over when a ping is 50 ms late, so 0.1 s / 0.1 s was never found. A lost round now keeps them running for 3 s.
 - Pings every 250 ms missed every outage of links with periods of 0.5 and 1 s, for the whole minute. The interval now varies by 15%.
+
+A third showed on real processes. An outage first ended only after two complete rounds. On a loaded host, a service of 0.1 s was too short for them, so a rack at 2 s / 0.1 s
+had one endless outage, was not reported, and failed a call. With pauses of up to 0.3 s in the simulation, its exclusion took 18 to 47 s. It took 14 to 30 s with one complete round and
+reports that wait for no answer, and 10 to 14 s once any answer ends a long outage and one late answer at most doubles the interval.
 
 A delay during which the relays were late too is now recorded against the observer's own domain.
 
@@ -64,7 +68,7 @@ The cost: congestion that silences exactly one rack for 1.4 timeouts now marks i
 
 ## Real processes
 
-All runs shared a host with a load average of 50 to 500, on four cores, and are single runs.
+All runs shared a host with a load average of 50 to 850, on four cores, and are single runs.
 
 | case | before | now |
 |---|---|---|
@@ -73,4 +77,5 @@ All runs shared a host with a load average of 50 to 500, on four cores, and are 
 | 40 servers at 50 Mbit/s, one domain of four at a quarter of the rate: checkpoint; restart | 30 s; 37 s on eight calm cores | 17 s; 24 s, with the cores saturated |
 
 In the last run all four servers became slow, but three of them 4 to 5 s after the first. The aim of 1.3 times the links' limit for a checkpoint with a
-failed domain, and 1.9 times for its restart, is not shown: a healthy checkpoint of the earlier release took 4 times its limit on those cores.
+failed domain, and 1.9 times for its restart, is not shown: a healthy checkpoint of the earlier release took 4 times its limit on those cores. With links of 20 Mbit/s and 128 ranks,
+checkpoints took 1.25 times the limit when healthy, 2.1 with a killed domain, 2.0 with a silent one and 2.3 with a flapping one; restarts 1.9, 2.2, 1.9 and 1.9.
