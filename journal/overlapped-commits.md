@@ -61,11 +61,14 @@ staging to batch size). They made 930, 540 and 290 syncs per GiB, and a record t
 So small writes alone are no slower, but **a record beside a saturating load waits longer**, and the count of syncs has not fallen. Half of them are
 the watermark's. Writing that with `RWF_DSYNC` would spare a device with FUA the flush; this disk has none.
 
-A whole checkpoint of 128 ranks on 18 modelled servers used 73% and 78% of the devices during its puts, in single runs of the dev profile on the
-overloaded host. That the slower sync did better shows that the host decided those; they need repeating.
+A whole checkpoint of 128 ranks on 18 modelled servers used 91% and 87% of the devices during its puts, with times multiplied by 62.5, in single runs
+of the dev profile. With a factor of 31.25 it used 73% and 78%; that the slower sync did better shows that the overloaded host decided those.
 
 ## Tests
 
 The simulated disk gives each operation a seeded latency, lets a sync cover only the writes that had ended before it, and loses any sectors of the
-others. It also fails single operations, and interrupts recovery repeatedly. The model check fails by its second seed without the durable offset, with
+others. It also fails single operations, and interrupts recovery repeatedly. The model check fails within five seeds without the durable offset, with
 an early header, and with a sync that does not wait for its writes. `scan.rs` enumerates all damage to four batches under every watermark.
+
+With 60 writes per step the check at first reported wrong bytes. The model was wrong: it took concurrent stores of one fragment to apply in the order of
+the calls, but a staging page moves to the end of the queue when it gets another fragment. With the order of the acknowledgments, three runs of 160 seeds passed.
