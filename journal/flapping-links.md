@@ -49,8 +49,8 @@ Two wrong guesses showed in the sweep:
 - The rounds stopped at the first answers. An outage of 0.1 s is almost over when a ping is 50 ms late, so 0.1 s / 0.1 s was never found. A lost round now keeps them running for 3 s.
 - Pings every 250 ms missed every outage of links with periods of 0.5 and 1 s, for the whole minute. The interval now varies by 15%.
 
-A third showed on real processes. An outage first ended only after two complete rounds. On a loaded host, a service of 0.1 s was too short for them, so a rack at 2 s / 0.1 s
-had one endless outage, was not reported, and failed a call. With pauses of up to 0.3 s in the simulation, its exclusion took 18 to 47 s. It took 14 to 30 s with one complete round and
+A third: an outage first ended only after two complete rounds. On a loaded host, a service of 0.1 s is too short for them, so a rack at 2 s / 0.1 s
+had one endless outage and was not reported. With pauses of up to 0.3 s in the simulation, its exclusion took 18 to 47 s. It took 14 to 30 s with one complete round and
 reports that wait for no answer, and 10 to 14 s once any answer ends a long outage and one late answer at most doubles the interval.
 
 A delay during which the relays were late too is now recorded against the observer's own domain.
@@ -76,6 +76,10 @@ All runs shared a host with a load average of 50 to 850, on four cores, and are 
 | `flapping_rack_stalls_checkpoints`, 0.4 s / 0.4 s | not run | the slowest took 2.8 s, and 8.6 s under the highest load |
 | 40 servers at 50 Mbit/s, one domain of four at a quarter of the rate: checkpoint; restart | 30 s; 37 s on eight calm cores | 17 s; 24 s, with the cores saturated |
 
-In the last run all four servers became slow, but three of them 4 to 5 s after the first. The aim of 1.3 times the links' limit for a checkpoint with a
+The sweep on 18 servers has outages and services of 0.1, 0.4, 2 and 10 s. No call failed, and no other server was marked down. The slowest checkpoint took 4.5 s
+with a rack. Two earlier sweeps had three failed calls, because connections kept their packet marks, so that the racks of earlier patterns flapped too. The runs with one server, at up to 11 s,
+still had that defect. Several racks that flap together are beyond the failure model.
+
+In the table's last run all four servers became slow, but three of them 4 to 5 s after the first. The aim of 1.3 times the links' limit for a checkpoint with a
 failed domain, and 1.9 times for its restart, is not shown: a healthy checkpoint of the earlier release took 4 times its limit on those cores. With links of 20 Mbit/s and 128 ranks,
 checkpoints took 1.25 times the limit when healthy, 2.1 with a killed domain, 2.0 with a silent one and 2.3 with a flapping one; restarts 1.9, 2.2, 1.9 and 1.9.

@@ -49,25 +49,25 @@ def list_patterns():
     return [(int(count), float(outage), float(service)) for count, outage, service in fields]
 
 
-def mark_packets(servers, indexes):
+def mark_packets(servers, indexes, mark):
     """Mark the connections between the servers `indexes` and other processes."""
     ports = "{ " + ", ".join(servers.addresses[index].rsplit(":", 1)[1] for index in indexes) + " }"
     groups = "{ " + ", ".join(str(FIRST_SERVER_GROUP_ID + index) for index in indexes) + " }"
     script = f"""table inet faults {{
         chain output {{ type filter hook output priority 0
-            meta skgid != {groups} th dport {ports} ct mark set 1
-            meta skgid {groups} th sport != {ports} th dport != {ports} ct mark set 1
-            meta skgid {groups} udp dport != {ports} ct mark set 1
+            meta skgid != {groups} th dport {ports} ct mark set {mark}
+            meta skgid {groups} th sport != {ports} th dport != {ports} ct mark set {mark}
+            meta skgid {groups} udp dport != {ports} ct mark set {mark}
         }}
         chain input {{ type filter hook input priority 0; }}
     }}"""
     run_process("nft", "-f", "-", input=script, check=True)
 
 
-def toggle_links(outage_seconds, service_seconds, is_finished):
+def toggle_links(mark, outage_seconds, service_seconds, is_finished):
     """Drop marked packets on arrival, so that the sender's TCP is not told."""
     while not is_finished.is_set():
-        run_process("nft", "add rule inet faults input ct mark 1 drop", check=True)
+        run_process("nft", f"add rule inet faults input ct mark {mark} drop", check=True)
         is_finished.wait(outage_seconds)
         run_process("nft", "flush chain inet faults input", check=True)
         is_finished.wait(service_seconds)
@@ -89,9 +89,13 @@ def check_behaviour(pool):
     ):
         indexes = list(range(rack * RACK_SIZE, rack * RACK_SIZE + server_count))
         faulty_servers.update(indexes)
-        mark_packets(servers, indexes)
+        # A connection keeps its mark after the rules are deleted, so each pattern needs its own.
+        mark = len(results) + 1
+        mark_packets(servers, indexes, mark)
         is_finished, durations = threading.Event(), []
-        thread = threading.Thread(target=toggle_links, args=(outage_seconds, service_seconds, is_finished), daemon=True)
+        thread = threading.Thread(
+            target=toggle_links, args=(mark, outage_seconds, service_seconds, is_finished), daemon=True
+        )
         thread.start()
         deadline = time.monotonic() + max(LOAD_SECONDS_MIN, CYCLE_COUNT_MIN * (outage_seconds + service_seconds))
         while time.monotonic() < deadline:
