@@ -18,6 +18,7 @@ current ones.
 - [snapshots](snapshots.md): overlapping the steps of a snapshot, and cheaper small commits.
 - [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
 - [writer-streams](writer-streams.md): checkpoints as one stream per rank, with a manifest that the commit merges.
+- [scale-model](scale-model.md): a benchmark with the main job's proportions, host links and real fields.
 - [stream-format](stream-format.md): the block index of compressed streams, tiles against rows, and the choice of effort.
 - [fused-encoding](fused-encoding.md): checksums and parities in one pass.
 - [block-codec](block-codec.md): predictors and bit packing that match entropy coders, and the compression settings.
