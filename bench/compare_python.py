@@ -6,7 +6,8 @@
 
 Each sample is one thread of a new process. The time of puts includes the flush. Gets wait for each piece: `get`
 allocates its result, and `get_into` reuses a buffer. `put_many` is one call with all pieces as separate extents. CPU
-time is that of all the client's threads, and depends less on a busy host than elapsed time does.
+time is that of all the client's threads, and depends less on a busy host than elapsed time does. The values are
+constant, so the containers have compression `none`.
 """
 
 from __future__ import annotations
@@ -106,7 +107,7 @@ def measure_case(pool: epochstore.Pool, case: Case, repeat_count: int) -> tuple[
     """Return the samples of Rust and of Python. The one that runs first changes with every repetition."""
     samples: dict[object, list[Sample]] = {time_rust: [], time_python: []}
     for index in range(repeat_count):
-        run = pool.container(f"compare-python-{uuid.uuid4().hex}", create=True)
+        run = pool.container(f"compare-python-{uuid.uuid4().hex}", create=True, compression="none")
         try:
             if case.operation.startswith("get"):
                 time_puts(run, case._replace(operation="put"))

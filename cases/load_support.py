@@ -94,6 +94,18 @@ class Checkpoints(Workload):
             assert_true(is_equal, f"{self.name}: step {step} has wrong values")
 
 
+class HashedCheckpoints(Checkpoints):
+    """These values do not compress, so a checkpoint has several data fragments."""
+
+    def __init__(self, client: epochstore.Pool, name: str) -> None:
+        client.container(f"{name}-hashed", create=True)
+        super().__init__(client, f"{name}-hashed")
+
+    def make_bytes(self, index: int, lengths: tuple[int, ...]) -> bytes:
+        generator = random.Random(f"{self.name}/{index}")
+        return generator.randbytes(generator.choice(lengths))
+
+
 class Snapshots(Workload):
     """Each operation overwrites one value, and takes a snapshot."""
 
@@ -229,7 +241,8 @@ JOB_WORKLOAD_TYPES = (IncrementalCheckpoints, Files, ZarrAppends, ZarrUrlAppends
 
 
 def select_workload_types(names: Container[str]) -> list[type[Workload]]:
-    return [workload_type for workload_type in WORKLOAD_TYPES + JOB_WORKLOAD_TYPES if workload_type.__name__ in names]
+    workload_types = (*WORKLOAD_TYPES, *JOB_WORKLOAD_TYPES, HashedCheckpoints)
+    return [workload_type for workload_type in workload_types if workload_type.__name__ in names]
 
 
 class LoadProcess:

@@ -12,7 +12,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from load_support import LoadProcess
+from load_support import WORKLOAD_TYPES, HashedCheckpoints, LoadProcess
 from storage_support import FaultyDisk, cut_power, move_target
 from support import IS_CONTROL, LocalPool, run_process
 
@@ -143,7 +143,7 @@ class PowerLossPool:
         for disk in self.disks:
             disk.set_faults(flush_delay_microseconds=self.generator.randrange(1000, 5000))
         name = f"seed-{self.seed}-round-{len(self.counts_by_name)}"
-        load = LoadProcess(name)
+        load = LoadProcess(name, (*WORKLOAD_TYPES, HashedCheckpoints))
         load.wait_for_acknowledgments(self.generator.randrange(4, 10))
         time.sleep(self.generator.random() / 2)
         if IS_CONTROL:

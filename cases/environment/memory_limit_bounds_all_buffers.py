@@ -7,7 +7,7 @@ approaches only after it has opened its run. Promises: CF1. Kind: buffer bounds 
 import os
 
 from mpi_support import compile_program, get_link_flags
-from support import LocalPool, assert_true, describe_process, run_case, run_process
+from support import LocalPool, assert_incompressible, assert_true, describe_process, run_case, run_process
 
 SOURCE = r"""
 #include <epochstore.h>
@@ -86,6 +86,7 @@ def check_behaviour(pool: LocalPool) -> str:
         growths[limit_name] = int(run_process(program, 0, field, 160, check=True).stdout)
     result = run_process(program, 0, env=os.environ | {"EPOCHSTORE_MEMORY_LIMIT": "512"})
     assert_true(result.returncode == 1 and "at least 32MiB" in result.stderr, describe_process(result))
+    assert_incompressible(pool.open_run("first"))
     bounded_growths = [growth for name, growth in growths.items() if not name.startswith("RLIMIT")]
     assert_true(max(bounded_growths) <= GROWTH_MIB_MAX, f"growth in MiB: {growths}")
     return f"growth in MiB: {growths}"

@@ -8,7 +8,7 @@ Kind: connections per handle instead of per process. CASE_CONTROL=1 opens one ru
 import os
 
 from mpi_support import compile_program, get_link_flags
-from support import IS_CONTROL, assert_true, describe_process, run_case, run_process
+from support import IS_CONTROL, assert_incompressible, assert_true, describe_process, run_case, run_process
 
 SOURCE = r"""
 #include <epochstore.h>
@@ -41,6 +41,7 @@ def check_behaviour(pool):
     program = compile_program("cc", "main.c", SOURCE, f"-DRUN_COUNT={1 if IS_CONTROL else 10}", *get_link_flags())
     result = run_process("prlimit", "--nofile=128", program, env=os.environ | {"EPOCHSTORE_TIMEOUT": "10"})
     assert_true(result.returncode == 0, describe_process(result))
+    assert_incompressible(pool.open_run("member0"))
     return "every run has its checkpoint"
 
 

@@ -20,7 +20,7 @@ PROCESSES = multiprocessing.get_context("fork")
 def run_rank(attempt, flushed_event, exit_event) -> None:
     with attempt:
         for name in FIELD_NAMES:
-            attempt.define(name, (1 << 15,), "i8")[:] = 2
+            attempt.define(name, (1 << 15,), "i8", compression="none")[:] = 2
         attempt.flush()
         flushed_event.set()
         exit_event.wait()
@@ -32,7 +32,7 @@ def check_behaviour(pool: LocalPool) -> str:
     run.set_retention(1)
     with run.begin_checkpoint(1) as attempt:
         for name in FIELD_NAMES:
-            attempt.define(name, (1 << 15,), "i8")[:] = 1
+            attempt.define(name, (1 << 15,), "i8", compression="none")[:] = 1
     # A report that is already pending would be sent earlier than 2 s after the command.
     time.sleep(5)
     if not IS_CONTROL:

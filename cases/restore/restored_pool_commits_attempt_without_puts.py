@@ -15,7 +15,7 @@ SHAPE = (2, 1 << 18)
 def check_behaviour(pool):
     run = pool.open_run()
     attempt = run.begin_checkpoint(1)
-    variable = attempt.define("field", SHAPE, "u8", fill_value=0)
+    variable = attempt.define("field", SHAPE, "u8", fill_value=0, compression="none")
     attempt.flush()
     pool.stop_servers()
     run_process("cp", "-a", "--sparse=always", pool.directory, "backup", check=True)

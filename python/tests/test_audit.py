@@ -12,11 +12,12 @@ from typing import Any
 
 import pytest
 
+import epochstore
 from audit.checker import find_violations, summarize_history
 from audit.history import Call, load_calls, select_calls
 from audit.payload import encode_runs, generate_bytes, matches_tag
 from audit.recorder import Settings, record_history
-from audit.variables import Box, build_whole_box, compute_digest, generate_elements
+from audit.variables import COMPRESSIBLE_TAG_BIT, Box, build_whole_box, compute_digest, generate_elements
 from audit.workload import KEEP_COUNT, get_object_container
 from local_pool import BINARY_PATH
 
@@ -174,6 +175,23 @@ def test_history_is_correct_and_every_alteration_is_detected() -> None:
         altered_calls = pickle.loads(pickle.dumps(calls))
         alteration(altered_calls)
         assert has_violation(altered_calls, prefix), alteration.__name__
+
+
+def test_history_with_compressible_values_is_correct(run: epochstore.Run) -> None:
+    with tempfile.TemporaryDirectory(prefix="epochstore-audit-") as parent_directory:
+        directory = Path(parent_directory) / "history"
+        record_history(
+            Settings(directory, BINARY_PATH, None, 6, ["kill-job"], duration=0, seed=2, is_compressible=True)
+        )
+        calls = load_calls(directory)
+    assert list(map(str, find_violations(calls))) == []
+    assert any(call.is_acknowledged for call in select_calls(calls, "read_variable"))
+    tags = [call.arguments["tag"] for call in select_calls(calls, "put")]
+    assert min(tags) >= COMPRESSIBLE_TAG_BIT
+    values = generate_elements("dense", COMPRESSIBLE_TAG_BIT + 1, [build_whole_box("dense")])
+    with run.begin_checkpoint(1) as checkpoint:
+        checkpoint.define("dense", values.shape, values.dtype)[:] = values
+    assert 0 < (run.list_checkpoints()[0].stored_bytes or 0) < values.nbytes / 2
 
 
 class History:

@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
+import json
 import pickle
+import signal
 
 import numpy as np
 import pytest
 
 import epochstore
-from local_pool import LocalPool, generate_incompressible
+from local_pool import LocalPool, generate_incompressible, start_local_pool
 
 
 def test_container_keeps_its_setting_until_it_is_changed(local_pool: LocalPool, run: epochstore.Run) -> None:
@@ -28,6 +30,28 @@ def test_container_keeps_its_setting_until_it_is_changed(local_pool: LocalPool, 
         pool.set_compression(name, "zstd")
     with pytest.raises(epochstore.NotFoundError):
         pool.set_compression(name + "-absent", "none")
+
+
+def test_setting_survives_a_failover_and_a_restart() -> None:
+    with start_local_pool(6) as own_pool:
+        pool = epochstore.connect(own_pool.pool_path)
+        old_run = pool.container("run", create=True)
+        pool.set_compression("run", "max")
+        own_pool.signal_server(json.loads(own_pool.run_command("status", "--json"))["service_leader"], signal.SIGKILL)
+        assert epochstore.connect(own_pool.pool_path).container("run").compression == "max"
+        pool.set_compression("run", "none")
+        for step, run in enumerate([old_run, pool.container("run")]):
+            with run.begin_checkpoint(step) as checkpoint:
+                checkpoint.define("field", 1 << 18, "u4")[:] = step + 1
+        for command in ("stop", "start"):
+            own_pool.run_command("cluster", command, "--dir", own_pool.directory)
+        run = epochstore.connect(own_pool.pool_path).container("run")
+        assert run.compression == "none"
+        # A handle keeps the setting with which it was opened.
+        assert [(info.stored_bytes or 0) >= 1 << 20 for info in run.list_checkpoints()] == [False, True]
+        for step in range(2):
+            with run.open_checkpoint(step=step) as reader:
+                assert (reader["field"][:] == step + 1).all()
 
 
 def test_setting_is_part_of_the_definition(run: epochstore.Run) -> None:

@@ -231,12 +231,12 @@ def test_background_failure_is_raised_once_by_the_next_call(run: epochstore.Run)
 
 def test_worker_exit_waits_for_commits_and_prints_their_failures(run: epochstore.Run) -> None:
     script = """
-        import contextlib, multiprocessing
+        import contextlib, multiprocessing, numpy
 
         def start_commit(step):
             checkpoint = run.begin_checkpoint(step)
             variable = checkpoint.define("v", 1 << 20, "f8")
-            variable[:] = 1
+            variable[:] = numpy.frombuffer(numpy.random.default_rng(1).bytes(8 << 20), "f8")
             with contextlib.suppress(ZeroDivisionError), variable.checkpoint:
                 variable[0] = 1 / step
             checkpoint.start_commit()
@@ -248,7 +248,8 @@ def test_worker_exit_waits_for_commits_and_prints_their_failures(run: epochstore
             assert worker.exitcode == 1 - step
     """
     run_script(run, script, stderr_pattern=r"epochstore: .*commit.*ZeroDivisionError.*\n")
-    assert [info.step for info in run.list_checkpoints() if info.is_complete] == [1]
+    [info] = [info for info in run.list_checkpoints() if info.is_complete]
+    assert info.step == 1 and (info.stored_bytes or 0) >= 8 << 20
 
 
 @pytest.mark.parametrize(("ending", "expected_status"), [("", 1), ("sys.exit(0)", 1), ("sys.exit(99)", 99)])
