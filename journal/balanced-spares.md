@@ -24,3 +24,23 @@ Slots of the busiest server above the mean, rounded up, for the worst failed dom
 
 With nine domains no domain has room, so nothing changes. Servers that an extension added are no first spares. The substitutes of slow servers keep their order,
 so that an upgrade moves none of their fragments. Checkpoint times were not measured for this change alone.
+
+## Cost of the computation
+
+Every process computes the first spares for each degraded map. The first version counted a candidate's domain in the group's row, so a group without room
+scanned all servers twice. It now skips a full group, and keeps the counts by domain. The layouts are the same. Milliseconds for two servers' replicated groups
+after one domain has failed, in the dev profile, as the best of seven:
+
+| servers; domains | 512; 16 | 1,000; 10 | 1,000; 19 | 999; 9 |
+|---|---|---|---|---|
+| stride | 0.2 | 0.2 | 0.3 | 0.6 |
+| by load, first version | 0.2 | 1.1 | 19 | 45 |
+| by load | 0.3 | 0.9 | 1.1 | 0.7 |
+
+With 999 servers on one host, that was 40 CPU seconds during a rack's failover.
+
+## Upgrade
+
+Pools of up to 18 servers have no spares, so the stored fixtures do not cover this change. Three pools of 24 servers were written by 0.5.0 with two servers
+down: before their rebuild, after it, and after their exclusion. After a kill of all servers, each opened with all its data, the last two with a third server down.
+All data was also readable after the fragments had moved and two more servers were killed.

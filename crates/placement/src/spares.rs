@@ -22,13 +22,22 @@ pub(crate) fn choose_first_spares(
 ) -> Vec<SpareList> {
     let (mut rows, mut spares) = (ring.compute_members(group_count), vec![SpareList::new(); group_count]);
     let (mut loads, mut total_load) = (vec![0; server_count], 0);
+    let get_domain_index = |server: ServerId| domains.get_domain(server).0 as usize;
+    let domain_count = (0..server_count).filter(|&index| get_domain_index(ServerId(index as u32)) == index).count();
+    // Every process computes this for each degraded map, so a full fault domain is rejected in constant time.
+    let mut member_counts = vec![0_u8; server_count];
     for group in (0..SPARE_COUNT_MAX).flat_map(|_| 0..group_count) {
         let (row, mut best) = (&mut rows[group], None::<(usize, ServerId)>);
+        if row.len() >= domain_count * ring.get_domain_member_count_max() {
+            continue;
+        }
+        member_counts.fill(0);
+        row.iter().for_each(|&member| member_counts[get_domain_index(member)] += 1);
         for server in ring.iter_spares(group) {
             let load = loads[server.0 as usize];
             if best.is_none_or(|(best_load, _)| load < best_load)
+                && usize::from(member_counts[get_domain_index(server)]) < ring.get_domain_member_count_max()
                 && !row.contains(&server)
-                && domains.count_in_domain(row, server) < ring.get_domain_member_count_max()
             {
                 best = Some((load, server));
                 if load <= total_load / server_count {
