@@ -12,6 +12,6 @@ so that one was silent for another 12 s.
 
 **Fix.** Any end of a connection that has been silent for 3 s leads to the echo.
 
-**Limit.** If the fault affects the links to all servers, no tunnel can help.
+**Limit.** If the fault affects the links to all servers, no tunnel can help: `client_mtu_fault_to_all_servers` is an expected failure.
 
 **Test.** The case `client_mtu_fault_to_two_servers`.

@@ -15,7 +15,8 @@ That still failed on a loaded host, with 67 to 84 of the 111 marked down after 2
 full rate until they answered, and six of them were neighbours in the same rack: by arithmetic, 26,000 pings per second on the leader's control thread,
 whose delay then stretched every timeout. Servers were also found one by one, and each map version cost all others work. The leader now
 [confirms a fault domain once](../../flapping-links.md#a-fault-domain-counts-as-one), without witnesses from it, and marks it down in one version.
-That is not yet measured with 999 servers. With 270 on four cores of a host with a load average of 700, the puts took 15 s of the allowed 20 s.
+With 999 servers, all 111 were then marked down about 1 s after the first report. That run had 4 of 32 cores, and one put still timed out,
+because the leader of the pool service needed over 20 s for the groups' failovers. Each server also spent [45 ms on spares](../../balanced-spares.md#cost-of-the-computation), which is fixed. With 270 on four cores of a host with a load average of 700, the puts took 15 s of the allowed 20 s.
 
 Tests: `silent_rack_fails_checkpoint`, and `all_servers_of_a_silent_rack_are_confirmed_at_once`.
 
