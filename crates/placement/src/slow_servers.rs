@@ -18,10 +18,7 @@ fn get_state(map: &PoolMap, server: ServerId) -> ServerState {
 /// group would otherwise have too few. A slow or returning server leads only if all are.
 pub(crate) fn choose_replicas(map: &PoolMap, mut ranked: Vec<ServerId>) -> Vec<ServerId> {
     ranked.sort_by_key(|&server| get_state(map, server) == ServerState::Slow);
-    // Every commit needs all replicas. With four members, the three others keep the index through two more failures.
-    let is_only_last_slow =
-        ranked.iter().position(|&server| get_state(map, server) == ServerState::Slow) == Some(INDEX_REPLICA_COUNT - 1);
-    ranked.truncate(INDEX_REPLICA_COUNT - usize::from(ranked.len() == INDEX_REPLICA_COUNT && is_only_last_slow));
+    ranked.truncate(INDEX_REPLICA_COUNT);
     ranked.sort_by_key(|&server| get_state(map, server).avoids_leadership());
     ranked
 }

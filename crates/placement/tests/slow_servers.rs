@@ -94,8 +94,7 @@ fn slow_server_keeps_its_roles_if_too_few_others_are_up() {
     let mut map = create_map(5, 5, 0);
     (map.servers[0].state, map.servers[3].state) = (ServerState::Down, ServerState::Slow);
     for layout in compute_layouts(&map) {
-        assert_eq!((layout.get_stripe_width_max(), layout.replicas.len()), (3, 3));
-        assert!(!layout.replicas.contains(&SLOW_SERVER));
+        assert_eq!((layout.get_stripe_width_max(), layout.replicas.get(3)), (3, Some(&SLOW_SERVER)));
         assert!(layout.is_avoided(SLOW_SERVER));
     }
     map.servers[1].state = ServerState::Down;

@@ -13,7 +13,9 @@ A stripe avoids slow members as long as three others remain.
 
 **Cost.** With four servers up and one of them slow, new stripes are three copies.
 
-**Index replicas.** There the lossy server was still one of the four index replicas that every commit needs, and checkpoints took 23 to 71 s. A group of
-exactly four members now leaves its one slow member out of them, and they take 2 to 7 s. Three replicas still survive two failures.
+**Index replicas.** There the lossy server was still one of the four index replicas that every commit needs, and checkpoints take 23 to 71 s. That is open.
+Leaving the one slow member of four out of them gave 2 to 7 s, and was withdrawn. A restart needs two logs, so three replicas do not survive a
+power loss from which two servers never return, and a slow server must not count as a failure. The simulator's seed 73 found that.
 
-**Tests.** The cases `two_lossy_servers_fail_checkpoint` and `lossy_server_with_two_down_stalls`, and `slow_server_keeps_its_roles_if_too_few_others_are_up`.
+**Tests.** The case `two_lossy_servers_fail_checkpoint`, and `slow_server_keeps_its_roles_if_too_few_others_are_up`.
+`lossy_server_with_two_down_stalls` is expected to fail.
