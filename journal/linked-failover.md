@@ -17,7 +17,7 @@ A marker takes no position, or logs with and without a failed attempt's marker w
 entry, so the disk format's version stays. Earlier releases cannot read a replica that has one.
 
 Survivors differ in uncommitted records, so each keeps its last 32, and a leader that steps down now applies its own. Anything
-unusual falls back to images: a longer difference, a second attempt on a linked log, or too few survivors.
+unusual falls back to images: a longer difference, a second attempt on a linked log, or fewer than three survivors.
 
 Below 1 MiB of log, images stay. They save the round trip of the comparison and need no backfill.
 
@@ -34,11 +34,12 @@ Decoding on another thread would remove only the witness's share, and was not bu
 
 ## Two failures
 
-With only two survivors the group copied its index while it did not serve: a write with 6 million extents exceeded a timeout of 1.5 s
-(`double_failover_copies_index`). During that copy the state was on two servers as well, so two witnesses add no exposure for it, except that the
-copy now starts 1 s later. That write takes 0.4 s (one run). Both witnesses get the same image in turn, so the third copy comes first, and it
-waits for no idle interval. A failover that would remove running replicas, as in an extension, still installs images: it would create that exposure
-without any failure. Adoption had taken the first longer witness, and now takes the longest.
+With only two survivors the group copies its index while it does not serve: a write with 6 million extents exceeds a timeout of 1.5 s
+(`double_failover_copies_index`). Linking those two, with two witnesses, took 0.4 s, and was withdrawn. The wrong guess was that it adds no exposure,
+because the state is on two servers during a copy too. But until a copy is recorded, the failed servers' logs are still the group's. After a link
+they are superseded, and acknowledged writes depend on two disks until the backfill. A power loss that reaches two replicas first, and from which
+the other two never return, then lost the group's whole index. A test in `links.rs` now has that sequence. A safe variant must keep the failed
+replicas' logs adoptable until the backfill, although the link can have records that they lack.
 
 ## Measurements
 
@@ -82,6 +83,6 @@ before the witness had continued it, and so refused a complete log. A directed t
 ## Not solved
 
 A leader that returns has no replica, so its groups fetch and install images while they do not serve. A paused server that is
-readmitted during a checkpoint therefore still costs a time that grows with the index. That
-needs the old leader to serve until the returning one is backfilled, and the map alone
+readmitted during a checkpoint therefore still costs a time that grows with the index. So does the loss of two replicas, or of a
+survivor before the backfill. The first needs the old leader to serve until the returning one is backfilled, and the map alone
 names the leader.

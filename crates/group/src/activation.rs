@@ -8,7 +8,7 @@
 //! A wrong guess of the predecessor fails in step 4 and harms nothing. A surviving replica therefore starts from the
 //! configuration that it knows, adopts its own log, and serves after one round trip and one swap.
 //!
-//! With a large index and enough survivors, steps 1 to 3 copy no state; see [`linking`].
+//! With a large index and three survivors, steps 1 to 3 copy no state; see [`linking`].
 
 mod linking;
 
@@ -50,8 +50,8 @@ pub(crate) struct Activation {
     pub configuration: GroupConfiguration,
     /// `None` until the pool service has answered. The group then starts another attempt.
     pub predecessor: Option<GroupConfiguration>,
-    /// The backups that get no state before the group serves.
-    pub witnesses: Vec<ServerInstance>,
+    /// The backup that gets no state before the group serves.
+    pub witness: Option<ServerInstance>,
     /// That of the last [`Sources`].
     required_epoch: Epoch,
     /// That of the last [`Sources`].
@@ -102,7 +102,7 @@ impl Activation {
             group,
             configuration,
             predecessor,
-            witnesses: Vec::new(),
+            witness: None,
             required_epoch: Epoch::ZERO,
             is_loss_accepted: false,
             has_restarted_sources: false,

@@ -146,8 +146,7 @@ impl Adoption {
         }
         let own_instance = context.options.instance;
         let &(longest, end) = iter_states().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
-        let longer_witness =
-            logs.iter().max_by_key(|(_, other)| other.position).filter(|(_, other)| other.position > end.position);
+        let longer_witness = logs.iter().find(|(_, other)| other.position > end.position);
         let replicas = [longest].into_iter().chain(longer_witness.map(|(witness, _)| *witness)).collect();
         let position = longer_witness.map_or(end.position, |(_, witness_end)| witness_end.position);
         if self.reported_position.is_none() {

@@ -1,21 +1,18 @@
 //! A failover whose duration does not depend on the size of the index.
 //!
 //! The new leader compares its log with those of the other survivors, and takes the records that it lacks. Each survivor
-//! then gets those that it lacks itself, and links its log to the new configuration. The other replicas start as
-//! witnesses. If too few replicas can be linked, the leader installs images after all.
+//! then gets those that it lacks itself, and links its log to the new configuration. A fourth replica starts as a
+//! witness. If fewer than three replicas can be linked, the leader installs images after all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochstore_protocol::{Result, ServerInstance};
+use epochstore_protocol::{INDEX_REPLICA_COUNT, Result, ServerInstance};
 
 use super::{Activation, ReplicaSet, Step};
 use crate::context::Context;
 use crate::entry::LogPosition;
 use crate::group::REPLICA_COUNT_MIN;
 use crate::message::{LogTail, PeerMessage};
-
-/// After two failures, images would add copies of the state no sooner than a backfill does.
-const LINKED_COUNT_MIN: usize = 2;
 
 pub(super) struct Comparison {
     /// The end of this host's log when the comparison began.
@@ -33,19 +30,12 @@ impl Activation {
         let own_replica = replicas.get(&predecessor.id)?;
         let backups = self.configuration.replicas.iter().skip(1).copied();
         let pending: BTreeSet<_> = backups.filter(|backup| predecessor.replicas.contains(backup)).collect();
-        let is_possible =
-            own_replica.is_linkable(options.instance) && self.has_enough_links(pending.len() + 1, context);
+        let is_possible = own_replica.is_linkable(options.instance) && pending.len() + 1 >= REPLICA_COUNT_MIN;
         (is_possible && own_replica.is_large(options)).then(|| Comparison {
             position: own_replica.state.position,
             pending,
             ends: BTreeMap::new(),
         })
-    }
-
-    /// A link must leave the state on three replicas, or else on all that have not failed, because the others are then removed.
-    fn has_enough_links(&self, linked_count: usize, context: &Context) -> bool {
-        let is_running = |old: &&ServerInstance| context.get_reachable_instance(old.server).is_some();
-        linked_count >= self.iter_old_replicas().filter(is_running).count().clamp(LINKED_COUNT_MIN, REPLICA_COUNT_MIN)
     }
 
     pub(super) fn send_comparison(&self, comparison: &Comparison, context: &mut Context) {
@@ -93,7 +83,7 @@ impl Activation {
             Some((survivor, PeerMessage::Link { configuration: self.configuration.clone(), predecessor, tail }))
         };
         let links: BTreeMap<_, _> = ends.into_iter().filter_map(build_link).collect();
-        if !self.has_enough_links(links.len() + 1, context) {
+        if links.len() + 1 < REPLICA_COUNT_MIN {
             context.count_rare_event("too few survivors to link");
             let state = replica.state.clone();
             replicas.insert(predecessor, replica);
@@ -101,13 +91,12 @@ impl Activation {
         }
         context.count_rare_event("survivors linked");
         replica.link_configuration(self.configuration.clone(), context);
-        let backups = self.configuration.replicas.iter().skip(1).copied();
-        self.witnesses = backups.filter(|backup| !links.contains_key(backup)).collect();
-        if links.len() + 1 < REPLICA_COUNT_MIN {
-            context.count_rare_event("two survivors linked");
-        }
+        self.witness = self.configuration.replicas.iter().skip(1).find(|backup| !links.contains_key(backup)).copied();
         let witness_image = replica.encode_witness_image();
         replicas.insert(self.configuration.id, replica);
         self.enter_install(witness_image, links, context);
     }
 }
+
+// A configuration has at most one witness.
+const _: () = assert!(INDEX_REPLICA_COUNT <= REPLICA_COUNT_MIN + 1);

@@ -345,7 +345,7 @@ impl Group {
             }
             tracing::debug!(group = %self.id, ?configuration, "serving");
             context.actions.push_back(Action::GroupChanged(self.id));
-            return Role::Serving(Box::new(Leader::new(replica, activation.witnesses.clone(), context)));
+            return Role::Serving(Box::new(Leader::new(replica, activation.witness, context)));
         }
         if activation.predecessor.is_some() {
             context.count_rare_event("failover started from a replaced configuration");

@@ -56,73 +56,29 @@ fn the_cost_of_a_failover_does_not_depend_on_the_size_of_the_index() {
     }
 }
 
-/// Writes `write_count` times, kills the replicas with the indexes `victims`, and writes again. Returns the last version, and the
-/// time and the bytes that it took.
-fn fail_two_replicas(write_count: u32, victims: [usize; 2]) -> (Cluster, Version, (Duration, u64)) {
-    let mut cluster = start_linking_cluster();
-    (0..write_count).for_each(|content| _ = cluster.write(&[FIRST], content));
-    let (replicas, before) =
-        (cluster.get_replicas(FIRST), (cluster.now, cluster.message_bytes + cluster.written_bytes));
-    let victims = victims.map(|index| replicas[index]);
-    victims.iter().for_each(|server| cluster.crash_server(*server));
-    cluster.mark_down(&victims);
-    let version = cluster.write(&[FIRST], 0);
-    let cost = (cluster.now - before.0, (cluster.message_bytes + cluster.written_bytes - before.1) as u64);
-    (cluster, version, cost)
-}
-
-#[test]
-fn the_cost_of_a_double_failover_does_not_depend_on_the_size_of_the_index() {
-    for victims in (0..4).flat_map(|first| (0..first).map(move |second| [first, second])) {
-        let [small, large] = [10, 1000].map(|write_count| {
-            let (mut cluster, version, cost) = fail_two_replicas(write_count, victims);
-            let start_time = cluster.now;
-            while cluster.get_view(FIRST).unwrap().has_witness {
-                cluster.write(&[FIRST], 1);
-                cluster.run_for(Duration::from_millis(100));
-            }
-            assert!(cluster.now - start_time < Duration::from_secs(5), "a busy group has delayed the backfill");
-            // Only the former witnesses have a log.
-            let linked = &cluster.get_replicas(FIRST)[..2];
-            for &server in linked {
-                cluster.crash_server(server);
-                cluster.get_server(server).disk.clear();
-            }
-            cluster.start_servers(linked);
-            assert!(cluster.read(FIRST, LATEST).unwrap() > Some(version));
-            cost
-        });
-        assert!(large.0 == small.0 && large.1 < small.1 * 11 / 10, "small={small:?} large={large:?}");
-    }
-}
-
-#[test]
-fn the_longer_of_two_witnesses_supplies_the_records_that_old_disks_have_lost() {
-    for current_index in [2, 3] {
-        let (mut cluster, ..) = fail_two_replicas(1, [0, 1]);
-        let replicas = cluster.get_replicas(FIRST);
-        // The other witness is newer than both states.
-        let old_disks = [0, 1, 5 - current_index].map(|index| {
-            cluster.write(&[FIRST], 2);
-            (replicas[index], cluster.get_server(replicas[index]).disk.clone())
-        });
-        let version = cluster.write(&[FIRST], 3);
-        assert!(cluster.get_view(FIRST).unwrap().has_witness);
-        for (server, disk) in old_disks {
-            cluster.crash_server(server);
-            cluster.get_server(server).disk = disk;
-        }
-        lose_power(&mut cluster, &[]);
-        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
-    }
-}
-
 #[test]
 fn power_loss_before_the_backfill_is_survived_if_any_two_replicas_never_return() {
     for (first, second) in (0..4).flat_map(|first| (0..first).map(move |second| (first, second))) {
         let (mut cluster, version) = start_with_witness();
         let replicas = cluster.get_replicas(FIRST);
         lose_power(&mut cluster, &[replicas[first], replicas[second]]);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    }
+}
+
+#[test]
+fn power_loss_that_reaches_two_replicas_first_is_survived_if_the_other_two_never_return() {
+    for (first, second) in (0..4).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let mut cluster = start_linking_cluster();
+        cluster.write(&[FIRST], 1);
+        let mut lost = cluster.get_replicas(FIRST);
+        let early_servers = [lost.remove(first), lost.remove(second)];
+        early_servers.iter().for_each(|server| cluster.crash_server(*server));
+        cluster.mark_down(&early_servers);
+        let version = cluster.write(&[FIRST], 2);
+        lose_power(&mut cluster, &lost);
+        cluster.start_servers(&early_servers);
+        cluster.mark_down(&lost);
         assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
     }
 }
