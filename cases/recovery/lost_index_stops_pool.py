@@ -49,12 +49,15 @@ def check_behaviour(pool: LocalPool) -> str:
         verify_checkpoint(pool.open_run("new"), 1)
         lost_count = count_lost_values(pool)
         assert_true(0 < lost_count < OBJECT_COUNT // 2, f"{lost_count} of {OBJECT_COUNT} values are unreadable")
+        status = pool.get_status()
+        assert_equal((status["health"], status["containers_with_lost_index"]), ("unavailable", ["old"]), "the status")
         servers.stop_servers()
         servers.start_servers(running_indexes)
     result = pool.run_command("pool", "list-unreadable", "old", check=False)
     assert_true(result.returncode != 0 and "has lost its index" in result.stderr, result.stderr)
     pool.run_command("container", "delete", "old", "--yes")
     pool.run_command("pool", "list-unreadable")
+    assert_equal(pool.get_status()["containers_with_lost_index"], [], "containers with a lost index")
     return f"new checkpoints commit, and {lost_count} values are unreadable"
 
 

@@ -78,6 +78,8 @@ pub struct PoolStatus {
     pub degraded_stripe_count: u64,
     /// Whether a stripe lacks more fragments than it has parities.
     pub has_unreadable_stripes: bool,
+    /// The names of the containers of which a group has lost its index in an accepted loss.
+    pub containers_with_lost_index: Vec<String>,
     /// Count of stripes with a fragment that rebuild still has to move.
     pub misplaced_stripe_count: u64,
     /// Count of (group, holder) pairs whose inventory has yet to be compared with the index.
@@ -339,6 +341,13 @@ fn aggregate_status(
     if !status.flapping_servers.is_empty() {
         let servers = Vec::from_iter(status.flapping_servers.iter().map(ServerId::to_string)).join(", ");
         status.problems.push(format!("flapping link, kept down until its outages end: server {servers}"));
+    }
+    let last_lost_container = groups.values().filter_map(|group| group.last_lost_container).max();
+    let lost_records = records.iter().filter(|record| Some(record.id) <= last_lost_container);
+    status.containers_with_lost_index = lost_records.map(|record| record.name.clone()).collect();
+    if !status.containers_with_lost_index.is_empty() {
+        let names = status.containers_with_lost_index.join(", ");
+        status.problems.push(format!("lost index; copy what is readable to new containers, and delete these: {names}"));
     }
     status.set_tolerance(placement, &Vec::from_iter(groups.into_values()), unreported_count);
     status.health = assess_health(&status);

@@ -8,8 +8,8 @@
 //! A witness counts as a log, but has no state to adopt. If it is the longest, it continues the longest of the others.
 //! Its last epoch is known only after that, so the snapshot is then compared with the result.
 //!
-//! After an accepted loss, one log suffices if every other replica has answered or is declared lost. Without any state, the
-//! group then starts empty, and refuses the containers that existed.
+//! After an accepted loss, one log suffices if every other replica is declared lost, or has no log in the process that ran at
+//! the acceptance. Without any state, the group then starts empty, and refuses the containers that existed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -128,8 +128,10 @@ impl Adoption {
         }
         if logs.len() < 2 || iter_states().next().is_none() {
             let is_accounted_for = |replica: &ServerInstance| {
-                let loss = self.accepted_loss.as_ref();
-                loss.is_some_and(|loss| self.has_answer(replica.server) || loss.lost_servers.contains(&replica.server))
+                let Some(loss) = &self.accepted_loss else { return false };
+                let answer = self.answers.get(&replica.server);
+                answer.is_some_and(|&(instance, end)| end.is_some() || loss.covers_instance(instance))
+                    || loss.lost_servers.contains(&replica.server) && loss.covers_instance(*replica)
             };
             if !predecessor.replicas.iter().all(is_accounted_for) {
                 self.lacks_logs = true;

@@ -105,6 +105,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
         .read_group(group, |view| {
             (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
             status.unverified_holder_count += u32::from(view.has_witness);
+            status.last_lost_container = view.last_lost_container;
             for (_, holders, stripe_count) in view.index.iter_holder_lists() {
                 status.holders.extend(holders);
                 record_redundancy(&mut status, &placement, holders, &[], stripe_count);

@@ -35,5 +35,5 @@ pub use files::probe_directory;
 pub use format::{DirectoryHistory, StoredData};
 pub use handle::{PoolNode, PoolNodeOptions};
 pub use speed::SpeedSource;
-pub use state::{Caller, MembershipChange, PoolState};
+pub use state::{Caller, LossScope, MembershipChange, PoolState};
 pub use upgrade::wait_for_pool_upgrade;

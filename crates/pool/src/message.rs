@@ -76,7 +76,7 @@ pub(crate) enum LeaderRequest {
     /// Answered by whether the id is in the Raft membership.
     IsMember(VoterId),
     /// Lets each group adopt a log that is shorter than it has reported. Answered by `()`.
-    ForgetLogPositions(std::collections::BTreeSet<ServerId>),
+    ForgetLogPositions(crate::LossScope),
     /// Like `Execute`, but refused after a later attempt.
     ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
 }

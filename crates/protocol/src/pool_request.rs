@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CatalogUsage, CatalogVersion, CheckpointId, Claims, Compression, ConfigurationId, ContainerId, ContainerOptions,
-    ContainerRecord, CredentialId, CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, PollSet,
-    PoolMap, Quota, RunMarker, ServerId, ServerInstance, Snapshot, UsageReport,
+    ContainerRecord, CredentialId, CredentialRecord, Epoch, GroupConfiguration, GroupId, Incarnation, LeaseKey,
+    MapVersion, PollSet, PoolMap, Quota, RunMarker, ServerId, ServerInstance, Snapshot, UsageReport,
 };
 
 /// Count of the pool service's voters. It serves while a majority of this count is alive.
@@ -20,8 +20,17 @@ pub const VOTER_COUNT: usize = 5;
 pub struct AcceptedLoss {
     /// The servers that the operator has declared lost.
     pub lost_servers: BTreeSet<ServerId>,
+    /// By server, the incarnation of the last process that existed at the command.
+    pub incarnations: Vec<Incarnation>,
     /// Containers with higher ids were created later.
     pub last_container: ContainerId,
+}
+
+impl AcceptedLoss {
+    /// Returns whether `instance` existed at the command. A later process can lack logs that the operator has not given up.
+    pub fn covers_instance(&self, instance: ServerInstance) -> bool {
+        self.incarnations.get(instance.server.0 as usize).is_some_and(|&last| instance.incarnation <= last)
+    }
 }
 
 /// Identifies a pool service update across retries. The client draws it at random.

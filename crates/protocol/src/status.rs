@@ -150,6 +150,8 @@ pub struct GroupStatus {
     pub damaged_holder_count: u32,
     /// Whether an index replica has yet to receive the index.
     pub has_witness: bool,
+    /// If the group has lost all its logs, it refuses the containers up to this one.
+    pub last_lost_container: Option<ContainerId>,
     /// Count of unreferenced fragments whose holders have not yet confirmed the delete.
     pub pending_delete_count: u64,
     /// The servers with an index replica, or with a fragment that the index references.

@@ -16,4 +16,4 @@ pool service's log, and eight slow attempts in a row would fail a snapshot in a 
 **Fix.** That log entry, with the missing distinction: a client repeats `BeginSnapshot` every 0.5 s, and an urgent advance releases the pins without a
 renewal for 2 s. Only the leader's memory has the renewals, so old logs replay as before. A snapshot that takes under 0.5 s sends no further request.
 
-**Test.** The case `killed_snapshot_fills_quota`.
+**Tests.** The cases `killed_snapshot_fills_quota` and `paused_snapshot_loses_pin`.

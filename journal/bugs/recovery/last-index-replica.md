@@ -15,4 +15,8 @@ command. It refuses that and all lower ids with `DataUnreadable`, because an emp
 - Taking the last container from the catalog at the adoption. A container that is created just after the command would be refused for ever.
 - Serving later writes of the old containers. Conditions, fences and partial overwrites depend on the lost state.
 
-**Tests.** `failover::` in the group's protocol tests, and the cases `last_index_replica_stops_pool` and `lost_index_stops_pool`.
+**An acceptance covered a later outage.** A model found that, as a tester. An acceptance lasts until the group reports its log again: 2 s or more, and across
+a stop of the pool. A start with unmounted disks then erased intact indexes, and 4 of 127 values of a later container read as absent. The acceptance now
+records each server's incarnation, and a missing log counts only in a process that existed at the command.
+
+**Tests.** `failover::` in the group's protocol tests, and the cases `last_index_replica_stops_pool`, `lost_index_stops_pool` and `earlier_acceptance_erases_index`.

@@ -105,6 +105,9 @@ fn describe_health(status: &PoolStatus) -> String {
         Health::Healthy => "healthy",
         Health::Impaired => "impaired",
         Health::Degraded => "degraded",
+        Health::Unavailable if !status.containers_with_lost_index.is_empty() => {
+            return "unavailable: some containers have lost a part of their index".to_owned();
+        }
         Health::Unavailable => return "unavailable: some stripes have too few readable fragments".to_owned(),
     };
     format!("{state}; {}", describe_tolerance(status.tolerated_failure_count, "server"))

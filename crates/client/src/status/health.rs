@@ -28,7 +28,8 @@ pub enum Health {
 }
 
 pub(super) fn assess_health(status: &PoolStatus) -> Health {
-    if status.unserved_group_count > 0 || status.has_unreadable_stripes {
+    if status.unserved_group_count > 0 || status.has_unreadable_stripes || !status.containers_with_lost_index.is_empty()
+    {
         Health::Unavailable
     } else if status.degraded_stripe_count > 0
         || !status.unresponsive_servers.is_empty()

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochstore_group::Event;
+use epochstore_pool::LossScope;
 use epochstore_protocol::{Epoch, Error, GroupRequest, Mutation, PoolReply, PoolRequest, ReadEpoch, ServerId};
 use epochstore_simulator::{CONTAINER, Cluster, Disk};
 
@@ -367,7 +368,10 @@ fn lose_replicas(cluster: &mut Cluster, emptied_count: usize) -> ServerId {
 fn accept_loss(cluster: &mut Cluster, lost_servers: &[ServerId]) {
     cluster.update_pool(|pool, _| {
         pool.forget_log_positions();
-        pool.record_accepted_loss(lost_servers.iter().copied().collect());
+        pool.record_accepted_loss(LossScope {
+            lost_servers: lost_servers.iter().copied().collect(),
+            ..Default::default()
+        });
     });
     cluster.run_for(Duration::from_secs(3));
 }
@@ -382,6 +386,28 @@ fn fewer_than_two_logs_are_not_adopted_while_a_silent_replica_is_not_declared_lo
         let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
         assert!(error.contains("--accept-loss"), "{error}");
         cluster.start_servers(&[silent_server]);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    }
+}
+
+#[test]
+fn an_accepted_loss_does_not_cover_logs_that_are_missing_after_a_later_restart() {
+    for emptied_count in [3, 4] {
+        let mut cluster = Cluster::start(1);
+        let version = cluster.write(&[FIRST], 1);
+        let (replicas, servers) = (cluster.get_replicas(FIRST), cluster.list_servers());
+        servers.iter().for_each(|server| cluster.crash_server(*server));
+        accept_loss(&mut cluster, &[]);
+        let take_disk = |server: &ServerId| (*server, std::mem::take(&mut cluster.get_server(*server).disk));
+        let disks = Vec::from_iter(replicas[..emptied_count].iter().map(take_disk));
+        cluster.start_servers(&servers);
+        let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
+        assert!(error.contains("--accept-loss"), "{error}");
+        for (server, disk) in disks {
+            cluster.crash_server(server);
+            cluster.get_server(server).disk = disk;
+            cluster.start_servers(&[server]);
+        }
         assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
     }
 }

@@ -138,8 +138,8 @@ impl Leader {
             LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
             LeaderRequest::Register(registration) => encode_reply(&self.register_server(registration).await?),
             LeaderRequest::Readmit(instance) => encode_reply(&self.readmit_server(node, instance).await?),
-            LeaderRequest::ForgetLogPositions(lost_servers) => {
-                encode_reply(&self.commit_operation(Operation::AcceptLoss(None, lost_servers)).await.map(drop)?)
+            LeaderRequest::ForgetLogPositions(loss_scope) => {
+                encode_reply(&self.commit_operation(Operation::AcceptLoss(None, loss_scope)).await.map(drop)?)
             }
             LeaderRequest::IsMember(id) => {
                 self.confirm_leadership().await?;

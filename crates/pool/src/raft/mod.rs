@@ -87,8 +87,8 @@ pub(crate) enum Operation {
     ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
     ChangeServers(ServerChange),
     /// `RecoverState` with these arguments, or else `ForgetLogPositions`. Unlike those, it deletes all commit candidates,
-    /// and records the servers that are declared lost.
-    AcceptLoss(Option<Box<(Option<StoredCatalog>, Reconstruction)>>, BTreeSet<ServerId>),
+    /// and records which logs are given up.
+    AcceptLoss(Option<Box<(Option<StoredCatalog>, Reconstruction)>>, crate::LossScope),
     /// `ExecuteAs` or `ExecuteAttempt`, with the median of the servers' wall clocks.
     ExecuteDated {
         caller: Caller,

@@ -5,7 +5,6 @@
 //! state when they hear of it. The file is replaced atomically, so the command can be repeated after a crash.
 //! See `journal/pool-service-recovery.md`.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +20,7 @@ use super::loss_evidence::{LogSummary, ReplicaBounds, ReplicasByServer, StoredSt
 use super::recovery::{VoterStatus, has_outdated_copies};
 use super::survey::{SURVEY_COUNT_MAX, Survey};
 use super::{LogId, Voter, VoterHost, VoterId, is_quorum};
+use crate::LossScope;
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
@@ -40,7 +40,7 @@ pub(crate) struct RecoveryPlan {
     /// The newest catalog of any server, unless the survivor's log has it.
     pub(super) catalog: Option<StoredCatalog>,
     pub(super) reconstruction: Option<Reconstruction>,
-    pub(super) lost_servers: BTreeSet<ServerId>,
+    pub(super) loss_scope: LossScope,
 }
 
 type Surveys = [(VoterHost, Survey)];
@@ -70,14 +70,18 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     // Each server that may have a log has answered, unless it is excluded or declared lost.
     let has_answered = |server: &ServerId| surveys.iter().any(|(host, _)| host.server == *server);
     let started_servers = newest_map.iter_servers().filter(|(_, entry)| entry.has_started()).map(|(server, _)| server);
-    let lost_servers = BTreeSet::from_iter(started_servers.filter(|server| !has_answered(server)));
+    let unregistered = surveys.iter().filter(|(_, survey)| !survey.is_registered);
+    let loss_scope = LossScope {
+        lost_servers: started_servers.filter(|server| !has_answered(server)).collect(),
+        unregistered_servers: unregistered.map(|(host, _)| host.server).collect(),
+    };
     let logs = iter_voters(&surveys).filter_map(|(host, id, status)| Some((status.last_log_id?, id, host, status)));
     let Some((last_log_id, survivor, host, status)) = logs.max_by_key(|(log_id, id, ..)| (*log_id, *id)) else {
         return Err(refuse_recovery("no server that answers has a voter's state".into()));
     };
     let find_status = |id| iter_voters(&surveys).find(|voter| voter.1 == id).map(|voter| voter.2);
     if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| status.is_running)) {
-        return resume_service(node, &surveys, lost_servers, is_loss_accepted).await;
+        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await;
     }
     // Its replicas would replace those of the pool's history. By deleting the stored map, an operator accepts them.
     let is_diverged = |survey: &Survey| {
@@ -110,7 +114,7 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
         )));
     }
     if is_log_complete && !is_restore_incomplete && is_quorum(&status.membership, |id| find_status(id).is_some()) {
-        return resume_service(node, &surveys, lost_servers, is_loss_accepted).await;
+        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await;
     }
     if surveys.len() < VOTER_COUNT {
         return Err(refuse_recovery(format!("{} servers answer, and it needs {VOTER_COUNT}", surveys.len())));
@@ -137,7 +141,7 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let entries = surveys.iter().filter_map(|(_, survey)| Some(survey.origin.get_last_entry()?.leader_id.term));
     let term = votes.chain(entries).fold(last_log_id.leader_id.term, u64::max).saturating_add(TERM_STEP);
     let catalog = is_newer.then(|| newest.catalog.into());
-    let plan = RecoveryPlan { survivor, host: host.clone(), term, catalog, reconstruction, lost_servers };
+    let plan = RecoveryPlan { survivor, host: host.clone(), term, catalog, reconstruction, loss_scope };
     node.call_server(&host.address, PeerRequest::Recover(Box::new(plan)), STEP_TIMEOUT).await
 }
 
@@ -145,7 +149,7 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
 async fn resume_service(
     node: &Arc<Node>,
     surveys: &Surveys,
-    lost_servers: BTreeSet<ServerId>,
+    loss_scope: LossScope,
     is_loss_accepted: bool,
 ) -> Result<()> {
     if !is_loss_accepted {
@@ -158,7 +162,7 @@ async fn resume_service(
     for (host, ..) in Vec::from_iter(iter_voters(surveys)) {
         node.call_server::<()>(&host.address, PeerRequest::ForceStart, STEP_TIMEOUT).await?;
     }
-    call_leader::<()>(node, LeaderRequest::ForgetLogPositions(lost_servers)).await?;
+    call_leader::<()>(node, LeaderRequest::ForgetLogPositions(loss_scope)).await?;
     let addresses = Vec::from_iter(surveys.iter().map(|(host, _)| host.address.clone()));
     stream::iter(addresses).for_each_concurrent(SURVEY_COUNT_MAX, |address| synchronize_server(node, address)).await;
     Ok(())

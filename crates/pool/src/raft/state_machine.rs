@@ -148,12 +148,12 @@ impl ServiceState {
             Operation::MarkVoters { servers, is_lagging } => self.pool.mark_voters(&servers, is_lagging),
             Operation::RecoverState(catalog, reconstruction) => self.pool.recover_state(catalog, reconstruction),
             Operation::ForgetLogPositions => self.pool.forget_log_positions(),
-            Operation::AcceptLoss(recovery, lost_servers) => {
+            Operation::AcceptLoss(recovery, loss_scope) => {
                 match recovery.map(|recovery| *recovery) {
                     Some((catalog, reconstruction)) => self.pool.recover_state(catalog, Some(reconstruction)),
                     None => self.pool.forget_log_positions(),
                 }
-                self.pool.record_accepted_loss(lost_servers);
+                self.pool.record_accepted_loss(loss_scope);
                 self.pool.delete_candidates();
             }
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),

@@ -128,14 +128,14 @@ impl Voter {
 
     /// Answers `Recover`. The id changes, so that voters of the old group cannot address this one.
     pub async fn recover_service(node: &Arc<Node>, plan: RecoveryPlan) -> Result<()> {
-        let RecoveryPlan { survivor, host, term, catalog, reconstruction, lost_servers } = plan;
+        let RecoveryPlan { survivor, host, term, catalog, reconstruction, loss_scope } = plan;
         let _transition = node.voter.transition.lock().await;
         let voter = node.voter.get_voter().filter(|voter| voter.id == survivor);
         let voter = voter.ok_or_else(|| Error::ConditionFailed(format!("voter {survivor} was replaced meanwhile")))?;
         let id: VoterId = rand::random();
         let membership = openraft::Membership::new(vec![[id].into()], BTreeMap::from([(id, host)]));
         let operation = match reconstruction {
-            Some(reconstruction) => Operation::AcceptLoss(Some(Box::new((catalog, reconstruction))), lost_servers),
+            Some(reconstruction) => Operation::AcceptLoss(Some(Box::new((catalog, reconstruction))), loss_scope),
             None => Operation::RecoverState(catalog, None),
         };
         let command = Command { time: Duration::ZERO, operation };

@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     AcceptedLoss, Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId,
-    INDEX_REPLICA_COUNT, LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, RequestToken, Result, ServerId,
-    ServerInstance, Snapshot,
+    INDEX_REPLICA_COUNT, Incarnation, LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, RequestToken, Result,
+    ServerEntry, ServerId, ServerInstance, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +122,15 @@ impl From<PoolStateV1> for PoolState {
     fn from(PoolStateV1(pool, servers, containers, configurations, tokens): PoolStateV1) -> Self {
         Self { servers, containers, configurations, tokens, ..Self::new(pool) }
     }
+}
+
+/// The servers as `pool recover --accept-loss` has found them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossScope {
+    /// They have not answered, and are excluded or declared lost.
+    pub lost_servers: BTreeSet<ServerId>,
+    /// Their processes have answered, but have no incarnation yet.
+    pub unregistered_servers: BTreeSet<ServerId>,
 }
 
 impl PoolState {
@@ -229,9 +238,14 @@ impl PoolState {
         }
     }
 
-    /// Completes an accepted loss. A group may then do without the logs on `lost_servers`, even if it has no others.
-    pub fn record_accepted_loss(&mut self, lost_servers: BTreeSet<ServerId>) {
-        self.accepted_loss = AcceptedLoss { lost_servers, last_container: self.get_catalog().last_container };
+    /// Completes an accepted loss. A group may then do without the logs that are missing now, even if it has no others.
+    pub fn record_accepted_loss(&mut self, LossScope { lost_servers, unregistered_servers }: LossScope) {
+        let get_incarnation = |(server, entry): (ServerId, &ServerEntry)| {
+            Incarnation(entry.incarnation.0.saturating_add(unregistered_servers.contains(&server).into()))
+        };
+        let incarnations = self.get_map().iter().flat_map(|map| map.iter_servers()).map(get_incarnation).collect();
+        let last_container = self.get_catalog().last_container;
+        self.accepted_loss = AcceptedLoss { lost_servers, incarnations, last_container };
     }
 
     pub(crate) fn export_history(&self) -> StoredHistory {
