@@ -38,7 +38,8 @@ def check_behaviour(pool: LocalPool) -> str:
     pool.run_command("wait", "--all-up", "--timeout", 90)
     container = pool.open_run()
     for index in range(1, OBJECT_COUNT):
-        assert_equal(bytes(container.open_object(index).get(b"d", b"a").value), b"%d" % index, f"object {index}")
+        stored = container.open_object(index).get(b"d", b"a").value
+        assert_equal(stored and stored.value, b"%d" % index, f"object {index}")
     return "all values have returned with the disks"
 
 

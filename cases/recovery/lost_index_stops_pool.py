@@ -13,6 +13,8 @@ from operator_support import ServerProcesses
 from support import MIB, LocalPool, assert_equal, assert_true, run_case, verify_checkpoint, wait_until, write_checkpoint
 
 OBJECT_COUNT = 1000
+# The voters vary. Any five other servers have all replicas of about 14 groups.
+GROUP_COUNT = 600
 
 
 def count_lost_values(pool: LocalPool) -> int:
@@ -62,4 +64,4 @@ def check_behaviour(pool: LocalPool) -> str:
 
 
 if __name__ == "__main__":
-    run_case(check_behaviour, server_count=10, cluster_arguments=("--groups", 300))
+    run_case(check_behaviour, server_count=10, cluster_arguments=("--groups", GROUP_COUNT))

@@ -25,8 +25,10 @@ def check_behaviour(pool: LocalPool) -> str:
             rotate_directories(directories)
         servers.start_servers(indexes)
         wait_until(
-            lambda: servers.list_exited_servers()
-            or servers.run_command("wait", "--all-up", "--timeout", 2, check=False).returncode == 0,
+            lambda: (
+                servers.list_exited_servers()
+                or servers.run_command("wait", "--all-up", "--timeout", 2, check=False).returncode == 0
+            ),
             timeout_seconds=90,
         )
         wait_until(lambda: not list_unverified_directories(servers), timeout_seconds=10)
