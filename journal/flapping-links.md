@@ -80,6 +80,31 @@ The sweep on 18 servers has outages and services of 0.1, 0.4, 2 and 10 s. No cal
 with a rack. Two earlier sweeps had three failed calls, because connections kept their packet marks, so that the racks of earlier patterns flapped too. The runs with one server, at up to 11 s,
 still had that defect. Several racks that flap together are beyond the failure model.
 
-In the table's last run all four servers became slow, but three of them 4 to 5 s after the first. The aim of 1.3 times the links' limit for a checkpoint with a
-failed domain, and 1.9 times for its restart, is not shown: a healthy checkpoint of the earlier release took 4 times its limit on those cores. With links of 20 Mbit/s and 128 ranks,
+In the table's last run all four servers became slow, but three of them 4 to 5 s after the first. Those runs say little about the links' limit:
+a healthy checkpoint of the earlier release took 4 times its limit on those cores. With links of 20 Mbit/s and 128 ranks,
 checkpoints took 1.25 times the limit when healthy, 2.1 with a killed domain, 2.0 with a silent one and 2.3 with a flapping one; restarts 1.9, 2.2, 1.9 and 1.9.
+
+## An idle host
+
+The aim is 1.3 times the links' limit for a checkpoint during which a domain fails, and 1.9 times for its restart. The pool has 40 servers in ten domains at
+50 Mbit/s, on tmpfs, with 256 writers and 216 readers. The leader's domain fails at 40% of the bytes. The limits are 9.9 s and 9.2 s.
+Each fault had ten cores, which were at most 60% busy, and a release build without LTO.
+
+| fault | checkpoint, s | times the limit | restart, s | times the limit |
+|---|---|---|---|---|
+| killed | 12.9, 13.2, 12.8 | 1.29 to 1.33 | 12.4, 11.4, 11.8 | 1.25 to 1.35 |
+| a quarter of the rate | 12.0, 11.3, 12.0 | 1.14 to 1.21 | 16.0, 14.5, 14.6 | 1.58 to 1.75 |
+| flapping, 2 s / 1 s | 11.2, 10.9, 10.9 | 1.10 to 1.13 | 15.3, 14.6, 14.7 | 1.59 to 1.67 |
+
+0.5.0 took 29.8 s and 37.1 s with the slow domain, in earlier runs. A killed domain is at the aim or just above it: its commit takes 1.6 to 1.9 s, and the others'
+0.1 s. The cause is not known. A silent domain was not measured.
+
+## Healthy servers
+
+Each trial had ten servers, checkpoints throughout, and 50 s. No call failed, and no healthy server was marked down, with:
+
+- 12 writers behind links of 10 and 40 Mbit/s with queues of 12 packets;
+- nine servers, or two, paused for 0.15 to 2 s at a time, or one that ran for 20 ms in every 320 ms;
+- a flapping leader, or outages of 0.5 s on all links at once.
+
+With three of 16 servers kept down for flapping, or one of eight beside two killed ones, a checkpoint stayed readable.
