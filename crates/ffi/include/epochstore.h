@@ -227,8 +227,9 @@ int epochstore_set_error(int code, const char *message);
 // returns a failure that no other call has returned. Closing a reader includes epochstore_wait_for_gets().
 int epochstore_close(epochstore_handle handle);
 
-// Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
-// stands for the environment variable EPOCHSTORE_POOL. `flags` is 0 or EPOCHSTORE_CREATE.
+// Opens the run in the container `name`. Open runs and file systems with equal pool files and options share one
+// connection and its background threads. A NULL `pool_file` stands for the environment variable EPOCHSTORE_POOL.
+// `flags` is 0 or EPOCHSTORE_CREATE.
 int epochstore_open_run(const char *pool_file, const char *name, int flags, epochstore_handle *run);
 
 // Like epochstore_open_run(). NULL `options` stand for the defaults.

@@ -58,8 +58,8 @@ typedef struct epochstore_file_span {
 extern "C" {
 #endif // __cplusplus
 
-// Connects to a pool, starts one background thread, and opens the tree of `container`, or of its `snapshot` unless that
-// is NULL. A NULL `pool_file` stands for EPOCHSTORE_POOL. `flags` is 0, or EPOCHSTORE_CREATE to create the container.
+// Opens the tree of `container`, or of its `snapshot` unless that is NULL. It shares its connection, as runs do.
+// A NULL `pool_file` stands for EPOCHSTORE_POOL. `flags` is 0, or EPOCHSTORE_CREATE to create the container.
 int epochstore_open_file_system(const char *pool_file,
                                 const char *container,
                                 const char *snapshot,

@@ -82,8 +82,8 @@ impl From<FileError> for Failure {
     }
 }
 
-/// Connects to a pool, starts one background thread, and opens the tree of `container`, or of its `snapshot` unless that
-/// is NULL. A NULL `pool_file` stands for EPOCHSTORE_POOL. `flags` is 0, or EPOCHSTORE_CREATE to create the container.
+/// Opens the tree of `container`, or of its `snapshot` unless that is NULL. It shares its connection, as runs do.
+/// A NULL `pool_file` stands for EPOCHSTORE_POOL. `flags` is 0, or EPOCHSTORE_CREATE to create the container.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_open_file_system(
     pool_file: *const c_char,

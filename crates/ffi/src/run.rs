@@ -109,8 +109,9 @@ pub(crate) fn connect_pool(path: Option<&str>, options: Options) -> Result<Block
     Ok(Blocking::connect_shared(pool_file, options, thread_count)?)
 }
 
-/// Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
-/// stands for the environment variable EPOCHSTORE_POOL. `flags` is 0 or EPOCHSTORE_CREATE.
+/// Opens the run in the container `name`. Open runs and file systems with equal pool files and options share one
+/// connection and its background threads. A NULL `pool_file` stands for the environment variable EPOCHSTORE_POOL.
+/// `flags` is 0 or EPOCHSTORE_CREATE.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_open_run(
     pool_file: *const c_char,
