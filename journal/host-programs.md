@@ -20,7 +20,10 @@ of the first probes of every pair. A refusal proves a crash only at the winner, 
 **Lookups.** A rank looked up each server that it used, which is 5 million lookups for 40,000 ranks. The reply with the map now has the addresses that
 the replying server has cached. They are not in the map itself, which would make every change of a name a Raft entry. The handshake verifies the server, so a wrong hint
 costs only time. A rank looks a name up after a refusal, a failed handshake, or 3.5 s of silence; a shorter time would send all ranks to the name server after one lost SYN.
-It ignores all hints if one contradicts its own lookup of the seed, as at sites where names differ by network.
+It ignores all hints if one contradicts its own lookup of the seed, as at sites where names differ by network. That comparison was impossible
+where a server resolves its own name to a loopback address, as Debian's do. With the servers' network silent, a checkpoint of 32 MiB then took 6 to 7 s instead of 0.7 s,
+and failed with a timeout of 3 s. If those addresses accepted connections without answering, each server cost 20 s. Now a rank without a comparable lookup makes one
+before it takes hints (`client_resolves_names_to_other_network`).
 
 ## Kernels before 6.15
 

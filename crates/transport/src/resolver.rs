@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::thread::create_thread_builder;
 
@@ -22,6 +23,8 @@ use crate::thread::create_thread_builder;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
 /// The lifetime after a failed lookup or connection.
 const FAILED_ENTRY_LIFETIME: Duration = Duration::from_secs(1);
+/// Hints are taken unchecked if the lookup that checks them takes longer.
+const HINT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A host's addresses, with port 0, or the reason why it has none.
 type LookupResult = Result<Vec<SocketAddr>, String>;
@@ -108,9 +111,9 @@ pub fn get_known_addresses(address: &str) -> Vec<IpAddr> {
 }
 
 /// Takes a server's addresses of the hosts in `hints`, each a `host:port`, in place of lookups. It takes none if the server
-/// resolves a name differently than this process has.
-pub fn add_address_hints(hints: &[(&str, &[IpAddr])]) {
-    get_resolver().add_hints(hints);
+/// resolves a name differently than this process does, which one lookup checks unless an earlier one is comparable.
+pub async fn add_address_hints(hints: &[(&str, &[IpAddr])]) {
+    get_resolver().add_hints(hints).await;
 }
 
 /// A forked child gets a new resolver, because it lacks the threads that hold its parent's locks and lookups.
@@ -138,6 +141,11 @@ fn split_address(address: &str) -> io::Result<(&str, u16)> {
 /// Returns `None` for an IP address.
 fn find_host_name(address: &str) -> Option<&str> {
     split_address(address).ok().filter(|_| address.parse::<SocketAddr>().is_err()).map(|(host, _)| host)
+}
+
+/// A loopback address proves nothing about a name, since many hosts have one for their own.
+fn has_remote_address(addresses: &[IpAddr]) -> bool {
+    addresses.iter().any(|address| !address.is_loopback())
 }
 
 impl Resolver {
@@ -196,10 +204,19 @@ impl Resolver {
         }
     }
 
-    fn add_hints(&self, hints: &[(&str, &[IpAddr])]) {
+    async fn add_hints(&self, hints: &[(&str, &[IpAddr])]) {
         let named_hints = hints.iter().filter_map(|&(address, addresses)| Some((find_host_name(address)?, addresses)));
         let entries = Vec::from_iter(named_hints.map(|(host, addresses)| (self.get_or_create_entry(host), addresses)));
-        if entries.iter().any(|(entry, addresses)| entry.contradicts_hint(addresses)) {
+        let is_unused = |address| {
+            let entry = find_host_name(address).and_then(|host| self.find_entry(host));
+            entry.is_some_and(|entry| matches!(*entry.state.lock(), LookupState::NotStarted))
+        };
+        if entries.iter().all(|(entry, addresses)| entry.compare_hint(addresses).is_none())
+            && let Some((address, _)) = hints.iter().find(|hint| has_remote_address(hint.1) && is_unused(hint.0))
+        {
+            let _ = timeout(HINT_CHECK_TIMEOUT, self.resolve_address(address)).await;
+        }
+        if entries.iter().any(|(entry, addresses)| entry.compare_hint(addresses) == Some(false)) {
             return;
         }
         for (entry, addresses) in entries.iter().filter(|(_, addresses)| !addresses.is_empty()) {
@@ -234,14 +251,13 @@ impl Entry {
         self.result.borrow().clone().and_then(Result::ok).unwrap_or_default()
     }
 
-    /// A loopback address proves nothing, since many hosts have one for their own name.
-    fn contradicts_hint(&self, hint: &[IpAddr]) -> bool {
+    /// Returns whether `hint` agrees with this process's own lookup, or `None` if they cannot be compared.
+    fn compare_hint(&self, hint: &[IpAddr]) -> Option<bool> {
         if !matches!(*self.state.lock(), LookupState::Finished(_)) {
-            return false;
+            return None;
         }
         let own = Vec::from_iter(self.list_addresses().iter().map(SocketAddr::ip));
-        let is_remote = |addresses: &[IpAddr]| addresses.iter().any(|address| !address.is_loopback());
-        is_remote(hint) && is_remote(&own) && !own.iter().any(|address| hint.contains(address))
+        (has_remote_address(hint) && has_remote_address(&own)).then(|| own.iter().any(|address| hint.contains(address)))
     }
 
     /// Returns whether the caller must run a lookup.
@@ -333,13 +349,14 @@ mod tests {
                 |host| if host == "unknown" { Err("unknown".into()) } else { Ok(vec![([10, 0, 0, 1], 0).into()]) },
             );
         let hint: &[IpAddr] = &[[10, 0, 0, 2].into()];
-        resolver.add_hints(&[("a:7", hint), ("unknown:7", hint)]);
+        let equal_hint: &[IpAddr] = &[[10, 0, 0, 1].into()];
+        resolver.add_hints(&[("checked:7", equal_hint), ("a:7", hint), ("unknown:7", hint)]).await;
         assert_eq!(list_addresses(&resolver, "a:7").await, "[10.0.0.2:7]");
         for (host, expected) in [("a", "[10.0.0.1:7]"), ("unknown", "[10.0.0.2:7]")] {
             resolver.refresh_entry(host, FAILED_ENTRY_LIFETIME, true);
             assert_eq!(list_addresses(&resolver, &format!("{host}:7")).await, expected);
         }
-        resolver.add_hints(&[("a:7", hint), ("b:7", hint)]);
+        resolver.add_hints(&[("a:7", hint), ("b:7", hint)]).await;
         assert_eq!(list_addresses(&resolver, "b:7").await, "[10.0.0.1:7]");
     }
 
