@@ -40,6 +40,9 @@ Several renaming processes hold the kernel's rename lock almost continuously. Wi
 (`mount_concurrent_renames_block_directory_move`). An `O_PATH` open sends no request, so it keeps a file's temporary id, and cannot be reopened
 (`mount_path_descriptor_fails_after_rename`, which passes on 0.5.0).
 
+The mount's own lookup is subject to the permission bits too. So an ordinary user's mount cannot apply a move below a directory that the user may not search,
+and every step from the moved directory fails after 2 s (`mount_directory_moved_below_private_parent`).
+
 **The stale `..` had no external cause.** It was first taken for one, because bindfs has it with an attribute timeout of 1 s. A prototype of the check in `getattr` tried
 each move once. Each trial opened `../name` and then `name` directly after another mount's move. These are single runs on a loaded host.
 
