@@ -8,7 +8,7 @@
 packets. Each lost packet then made a process dial again, or ask another server for the map: 700 connects per second.
 
 **Fix.** A host is *congested* once eight of its transfers in a row have started late and it loses packets. A paused process shows no loss,
-because its kernel acknowledges a probe, and a lossy link without a queue has prompt starts. All late grants count against such a host's window.
+because its kernel acknowledges a probe, and a lossy link without a queue has prompt starts. All late grants count against such a host's window for 6 s.
 Its waiting connections are told so, spread over time, and their sessions then poll the map every 4 s.
 
 **What failed.** Each figure is one run:
@@ -24,10 +24,16 @@ Its waiting connections are told so, spread over time, and their sessions then p
 
 A retransmission is no evidence by itself: busy processes on loopback caused them too, and their host was taken for congested. The probe must still be unacknowledged after 0.3 s.
 
+Without the limit of 6 s, the late grant of one paused process stopped its whole host for as long as the losses went on. A model shows that;
+on real processes the losses paused often enough to end each stop within 10 s.
+
 **Cost.** While its host is congested, a session learns of a new map up to 4 s later.
 
 **Open.** The link still drops over a third of its packets, because every payload starts with a burst of ten. About one process in 600
 then hears nothing for its timeout. A connection whose granted payload has not begun to arrive gets no progress reports, which is the
 probable cause. The case takes about 210 s, because many fragments are stored twice.
+
+A lossy host whose processors are also overloaded can be taken for congested, for 3 s at a time. With 15% loss, its writers had 2 to 9 times fewer
+writes than with 0.5.0 in most intervals of 5 s, in single runs on a busy machine.
 
 **Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`, which is expected to fail in some runs.

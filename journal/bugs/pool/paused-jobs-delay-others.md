@@ -34,3 +34,4 @@ answer late. The frame is part of wire format 5.
 
 The cases `paused_writers_delay_other_writer` and `paused_readers_delay_other_reader` now have longest calls of 0.7 s and 1.0 s, on a
 loaded host. `a_sender_does_not_wait_until_each_paused_one_has_had_a_grant` counts grants instead of time.
+It once assumed that the last connection is suspended before it gets a grant. With 40 copies on one core, that was false in 12 of 200 runs.

@@ -212,3 +212,34 @@ impl Direction {
 fn send_reports(reports: impl IntoIterator<Item = Report>) {
     reports.into_iter().for_each(|(channel, kind)| channel.send_report(kind));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nothing else touches the schedule, so a lost handover would leave updates in the queue.
+    #[tokio::test]
+    async fn the_updates_of_concurrent_threads_are_all_applied_in_order() {
+        const UPDATE_COUNT: usize = 20_000;
+        let direction = Arc::new(Direction::new(LinkSchedule::for_ingress()));
+        let start_thread = |_| {
+            let (direction, applied_count) = (direction.clone(), Arc::new(AtomicUsize::new(0)));
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            std::thread::spawn(move || {
+                for index in 0..UPDATE_COUNT {
+                    let count = applied_count.clone();
+                    direction.post_update(move |_, _| assert_eq!(count.fetch_add(1, Ordering::Relaxed), index));
+                }
+                direction.post_update(move |_, _| sender.send(applied_count.load(Ordering::Relaxed)).unwrap());
+            });
+            receiver
+        };
+        let counts = futures::future::try_join_all((0..8).map(start_thread));
+        tokio::select! {
+            counts = tokio::time::timeout(Duration::from_secs(60), counts) => {
+                assert_eq!(counts.unwrap().unwrap(), [UPDATE_COUNT; 8]);
+            }
+            never = direction.run_background_work() => match never {},
+        }
+    }
+}

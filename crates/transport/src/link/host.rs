@@ -5,7 +5,7 @@
 //!
 //! The kernel tells whether a reply waits for the network. A server cannot tell that of a payload that it has not received.
 //! But it sees that a host is *congested*: all its transfers start late, and its connections lose packets. Slow processes
-//! cause only the former, and a lossy link only the latter. Such a host has the least window, and all late transfers count against it.
+//! cause only the former, and a lossy link only the latter. Such a host has the least window, and all recent late transfers count against it.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ pub(super) struct Host {
     pub flow_count: usize,
     /// Of the transfers that are in flight, or late because of the network.
     pub charged_bytes: usize,
-    /// Of the other late transfers.
+    /// Of the other late transfers, until their timeout. Those of a paused process never end.
     pub uncharged_bytes: usize,
     window_bytes: usize,
     exempt_flow_id: Option<u64>,

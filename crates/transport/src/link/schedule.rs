@@ -5,7 +5,7 @@
 //! *late* and stops counting against the link, and its flow gets no further grant until it ends. A paused peer so delays nobody
 //! for longer than one timeout (I1). Many paused peers are found together by a probe, and their flows are *suspended*.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -72,6 +72,8 @@ pub struct LinkSchedule<T> {
     in_flight_bytes: usize,
     /// The late transfers that still count against their host.
     charged_late: BTreeSet<TransferId>,
+    /// The late transfers that count only while their host is congested, each with the time at which that ends.
+    uncharged_late: BTreeMap<TransferId, Duration>,
     /// The last granted transfer, and the bytes that its flow may still add to it.
     quantum: Option<(TransferId, usize)>,
     last_grant_time: Duration,
@@ -103,6 +105,7 @@ impl<T> LinkSchedule<T> {
             in_flight: BTreeSet::new(),
             in_flight_bytes: 0,
             charged_late: BTreeSet::new(),
+            uncharged_late: BTreeMap::new(),
             quantum: None,
             last_grant_time: Duration::ZERO,
             last_progress_time: Duration::ZERO,
@@ -369,6 +372,11 @@ impl<T> LinkSchedule<T> {
                 self.remove_late_charge(id, charge);
             }
         }
+        let expired = self.uncharged_late.iter().filter(|&(_, &end_time)| now >= end_time);
+        for id in Vec::from_iter(expired.map(|(&id, _)| id)) {
+            let (charge, _) = self.get_grant(id);
+            self.remove_late_charge(id, charge);
+        }
         let stall_duration = now.saturating_sub(self.last_progress_time);
         let timeout = (stall_duration / STALL_DIVISOR).clamp(self.window.get_grant_timeout(), GRANT_TIMEOUT_MAX);
         for id in Vec::from_iter(self.in_flight.iter().copied()) {
@@ -396,6 +404,7 @@ impl<T> LinkSchedule<T> {
             self.charged_late.insert(id);
             host.charged_bytes += charge.byte_count;
         } else {
+            self.uncharged_late.insert(id, now + HOST_CHARGE_TIMEOUT);
             host.uncharged_bytes += charge.byte_count;
         }
         if flow.is_waiting_for_network || host.is_congested(now) {
@@ -518,10 +527,11 @@ impl<T> LinkSchedule<T> {
     }
 
     fn remove_late_charge(&mut self, id: TransferId, charge: Charge) {
+        let host = get_host(&mut self.hosts, &self.flows[&id.flow_id]);
         if self.charged_late.remove(&id) {
-            let host = get_host(&mut self.hosts, &self.flows[&id.flow_id]);
             host.charged_bytes -= charge.byte_count;
-            host.uncharged_bytes += charge.byte_count;
+        } else if self.uncharged_late.remove(&id).is_some() {
+            host.uncharged_bytes -= charge.byte_count;
         }
     }
 
@@ -533,7 +543,6 @@ impl<T> LinkSchedule<T> {
             get_host(&mut self.hosts, &self.flows[&id.flow_id]).charged_bytes -= charge.byte_count;
         } else {
             self.remove_late_charge(id, charge);
-            get_host(&mut self.hosts, &self.flows[&id.flow_id]).uncharged_bytes -= charge.byte_count;
             self.update_flow(id.flow_id, |flow| flow.late_count -= 1);
         }
     }

@@ -19,6 +19,8 @@ use crate::responder::ReplyChannel;
 use crate::socket::{count_packets_in_flight, count_received_bytes, count_received_packets};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Exceeds the delay of an acknowledgment.
+const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_millis(100);
 /// For this long, a probe that the peer's kernel has not acknowledged may be in a congested queue, and evicts nobody.
 const TRANSIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Unread bytes may have closed the receive window, so that no answer can arrive. Such a suspension ends after this long.
@@ -68,11 +70,15 @@ async fn probe_peer(channel: &Arc<ReplyChannel>, stream: &TcpStream, is_sample: 
             sleep((probe_time.elapsed() / 4).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX)).await;
         }
     });
-    let is_answered =
-        timeout(PROBE_TIMEOUT, &mut answer).await.is_ok() || count_received_packets(stream) != packet_count;
+    // A stall of this thread can end one wait before the probe has left, so only packets in flight after both are lost.
+    let mut is_answered = timeout(PROBE_TIMEOUT - ACKNOWLEDGMENT_TIMEOUT, &mut answer).await.is_ok();
+    let was_in_flight = is_sample && !is_answered && count_packets_in_flight(stream) > 0;
+    is_answered = is_answered
+        || timeout(ACKNOWLEDGMENT_TIMEOUT, &mut answer).await.is_ok()
+        || count_received_packets(stream) != packet_count;
     if is_sample {
         // The kernel of a paused peer acknowledges the probe. This finds a host whose payloads do not arrive at all.
-        let has_loss = !is_answered && count_packets_in_flight(stream) > 0;
+        let has_loss = was_in_flight && !is_answered && count_packets_in_flight(stream) > 0;
         // Further probes would add to the congestion. They are needed only to free the replies of a host that has failed.
         if !has_loss || channel.has_reserved_replies() {
             channel.link.record_sample(is_answered);

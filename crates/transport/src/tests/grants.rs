@@ -164,9 +164,16 @@ async fn a_sender_does_not_wait_until_each_paused_one_has_had_a_grant() {
     let counters = server.service.link.get().unwrap().get_ingress_counters();
     assert!(counters.late_count < PAUSED_COUNT / 2, "{counters:?}");
 
-    let stream = streams.last_mut().unwrap();
-    read_message::<()>(stream, FrameKind::Probe).await;
-    stream.write_all(&encode_frame(FrameKind::Probe, &(), &[])).await.unwrap();
-    wait_until(|| server.service.link.get().unwrap().get_ingress_counters().waiting_bytes < counters.waiting_bytes)
-        .await;
+    // The connections are suspended one after another, and any of them may get a grant meanwhile.
+    let probe = encode_frame(FrameKind::Probe, &(), &[]);
+    let has_only_probes = |stream: &&mut TcpStream| {
+        let mut bytes = [0; 32 * HEADER_BYTES];
+        let length = stream.try_read(&mut bytes).expect("every connection was probed");
+        let is_probe = |header| Header::parse_bytes(header).is_ok_and(|header| header.kind == FrameKind::Probe);
+        bytes[..length].as_chunks().0.iter().all(is_probe)
+    };
+    let stream = streams.iter_mut().rfind(has_only_probes).unwrap();
+    stream.write_all(&probe).await.unwrap();
+    read_message::<usize>(stream, FrameKind::Grant).await;
+    assert!(server.service.link.get().unwrap().get_ingress_counters().waiting_bytes < counters.waiting_bytes);
 }

@@ -25,6 +25,7 @@ async fn invalid_frames_are_refused_with_their_cause() {
     let mut damaged_message = encode_frame(FrameKind::Request, &create_store(), &[]);
     damaged_message[HEADER_BYTES] ^= 1;
     let (handshake, request, maximum) = (FrameKind::Handshake, FrameKind::Request, u32::MAX.to_le_bytes());
+    let congestion = FrameKind::Congestion;
     for (is_authenticated, bytes, expected) in [
         (false, vec![b'x'; HEADER_BYTES], "not an epochstore frame"),
         (false, create_altered_header(handshake, VERSION_OFFSET, &[99, 0]), "wire format version 99"),
@@ -35,6 +36,9 @@ async fn invalid_frames_are_refused_with_their_cause() {
         (true, create_altered_header(request, PAYLOAD_LENGTH_OFFSET, &maximum), "payload_bytes=4294967295"),
         (true, create_altered_header(request, KIND_OFFSET, &[77, 0]), "unknown frame kind 77"),
         (true, encode_frame(FrameKind::Reply, &(), &[]), "expected a request"),
+        (true, encode_frame(congestion, &(), &[]), "expected a request"),
+        (true, create_altered_header(congestion, MESSAGE_LENGTH_OFFSET, &maximum), "message_bytes=4294967295"),
+        (true, create_altered_header(congestion, PAYLOAD_LENGTH_OFFSET, &maximum), "payload_bytes=4294967295"),
         (true, damaged_message, "checksum mismatch"),
     ] {
         let mut stream = match is_authenticated {

@@ -104,3 +104,18 @@ fn the_senders_of_a_congested_host_learn_of_progress_and_resume_when_the_losses_
     assert!(schedule.list_advancing_items(now).is_empty());
     assert!(!take_grants(&mut schedule, now).is_empty());
 }
+
+#[test]
+fn the_late_grants_of_paused_senders_do_not_stop_a_host_whose_losses_continue() {
+    let (mut schedule, mut delivered_count) = (create_backlog(), 0);
+    for now in (0..1000).map(|tick| Duration::from_millis(10) * tick) {
+        schedule.expire_grants(now);
+        // Only the senders that get a grant in the first second are paused.
+        for id in take_grants(&mut schedule, now).into_iter().filter(|_| now.as_secs() > 0) {
+            deliver_transfers(&mut schedule, now, Some(id));
+            delivered_count += 1;
+        }
+        schedule.record_host_loss(now, 0);
+    }
+    assert!(delivered_count > 100, "delivered_count={delivered_count}");
+}
