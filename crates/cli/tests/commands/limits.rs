@@ -102,7 +102,7 @@ fn three_drained_servers_are_excluded_at_once() {
 async fn new_job_waits_for_a_slow_reclamation_of_flushed_data() {
     // The pool has space for one attempt, but not for two.
     let options = ClusterOptions { capacity_bytes: Some(64 << 20), ..build_cluster_options(6) };
-    let (cluster, data) = (crate::common::start_cluster(&options), vec![1; 128 << 20]);
+    let (cluster, data) = (crate::common::start_cluster(&options), generate_bytes(1, 128 << 20));
     let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
     let run_container = pool.create_container("storm", Default::default()).await.unwrap();
     let flush_as_new_job = async || {
@@ -117,6 +117,10 @@ async fn new_job_waits_for_a_slow_reclamation_of_flushed_data() {
     let reply = session.call_pool(PoolRequest::BeginSnapshot { token, container }).await.unwrap();
     let PoolReply::Horizon(epoch) = reply else { panic!("expected a horizon, got {reply:?}") };
     let _fenced_attempt = flush_as_new_job().await.unwrap();
+    let shell = Shell(cluster.get_directory());
+    wait_until("the first attempt fills half of the pool", || {
+        shell.get_status()["stored_bytes"].as_u64().unwrap() >= 192 << 20
+    });
     let finish_snapshot = async {
         tokio::time::sleep(Duration::from_secs(10)).await;
         let request = PoolRequest::RecordSnapshot { token, container, name: "empty".into(), epoch, lifetime: None };
