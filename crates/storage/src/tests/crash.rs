@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{Error, Generation, RecoveredReplica, ReplicaKey, ReplicaWrite, Result};
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::DiskSimulation;
 use super::fixture::*;
 use crate::disk::Disk;
+use crate::format::{BLOCK_BYTES, BatchDirectory, Entry, SegmentHeader};
 use crate::{Priority, Target};
 
 const FRAGMENT_COUNT: u32 = 48;
@@ -117,14 +120,17 @@ impl Model {
             return Err("the replicas are not a prefix of the writes that includes the acknowledged ones".to_owned());
         }
         self.replica_history = vec![replicas];
-        for (&number, fragment) in &self.fragments {
+        for (&number, fragment) in &mut self.fragments {
             let Some(generation_min) = fragment.generation_min else { continue };
             let copies = target.list_copies(get_scope(number));
             let copy = copies.iter().find(|copy| copy.fragment.stripe.sequence == number);
             if copy.is_none_or(|copy| copy.generation < generation_min) {
                 return Err(format!("fragment {number} is {copy:?}, expected generation {generation_min} or higher"));
             }
-            if !fragment.versions.contains(&read_fragment(target, number).unwrap()) {
+            // A later recovery must not choose another of the interrupted stores.
+            let actual = read_fragment(target, number).unwrap();
+            fragment.versions.retain(|version| *version == actual);
+            if fragment.versions.is_empty() {
                 return Err(format!("fragment {number} has wrong bytes"));
             }
         }
@@ -227,6 +233,87 @@ fn power_losses_among_overlapping_batches_and_during_recovery_keep_acknowledged_
     }
     let Coverage { several_batches, several_segments, interrupted_recoveries } = coverage;
     assert!(several_batches > 0 && several_segments > 0 && interrupted_recoveries > 0, "{coverage:?}");
+}
+
+/// A start that finds no free segment continues in the head, behind the torn batches.
+#[test]
+fn power_losses_among_overlapping_batches_on_an_intermittently_full_file_system_keep_acknowledged_writes() {
+    for seed in 0..get_seed_count(4) {
+        let (mut random, mut fixture) = (StdRng::seed_from_u64(seed), Fixture::new());
+        fixture.tuning.overlap_bytes_min = 0;
+        let mut model = Model { replica_history: vec![Replicas::new()], ..Model::default() };
+        drop(fixture.open_target());
+        for _ in 0..8 {
+            let _ = std::fs::remove_file(fixture.options.directory.join("spare"));
+            let mut simulation = DiskSimulation::default();
+            simulation.is_full = true;
+            let (disk, result) = start_target(&fixture, simulation);
+            let (target, recovered) = result.unwrap();
+            assert_eq!(model.check_recovery(&target, recovered), Ok(()), "seed={seed}");
+            let mut simulation = disk.faults.simulation.lock();
+            simulation.remaining_operation_count = Some(random.random_range(0..40));
+            simulation.latency_random = Some(StdRng::seed_from_u64(random.random()));
+            drop(simulation);
+            std::thread::scope(|scope| {
+                let steps = scope.spawn(|| {
+                    while target.get_failure().is_none() {
+                        model.run_step(&target, &mut random, 60);
+                    }
+                });
+                while !steps.is_finished() {
+                    std::thread::sleep(Duration::from_millis(30));
+                    disk.faults.simulation.lock().is_full ^= true;
+                }
+            });
+            drop(target);
+            mem::take(&mut *disk.faults.simulation.lock()).cut_power(&mut random);
+        }
+    }
+}
+
+/// The damage is in one of the head's batches, which may be acknowledged, durable or torn.
+#[test]
+fn a_damaged_batch_after_a_power_loss_drops_a_replica_but_never_rolls_it_back() {
+    let mut dropped_count = 0;
+    for seed in 0..get_seed_count(32) {
+        let (mut random, mut fixture) = (StdRng::seed_from_u64(seed), Fixture::new());
+        fixture.tuning.overlap_bytes_min = 0;
+        let mut model = Model { replica_history: vec![Replicas::new()], ..Model::default() };
+        let (target, _) = fixture.open_target();
+        let disk = target.shared.disk.clone();
+        let mut simulation = disk.faults.simulation.lock();
+        simulation.remaining_operation_count = Some(random.random_range(10..80));
+        simulation.latency_random = Some(StdRng::seed_from_u64(random.random()));
+        drop(simulation);
+        while target.get_failure().is_none() {
+            model.run_step(&target, &mut random, 8);
+        }
+        drop(target);
+        mem::take(&mut *disk.faults.simulation.lock()).cut_power(&mut random);
+        damage_batch_of_head(&fixture, &mut random);
+        let recovered = fixture.open_target().1;
+        for replica in &recovered {
+            let is_allowed = model.replica_history.iter().any(|replicas| replicas.get(&replica.key) == Some(replica));
+            assert!(is_allowed, "seed={seed}: replica {:?} lacks an acknowledged write", replica.key);
+        }
+        dropped_count += usize::from(model.replica_history.iter().all(|replicas| replicas.len() > recovered.len()));
+    }
+    assert!(dropped_count > 0);
+}
+
+/// Inverts a byte of the directory or of a payload in a random batch of the newest segment, if that has any.
+fn damage_batch_of_head(fixture: &Fixture, random: &mut StdRng) {
+    let segments = fixture.list_segments().into_iter().filter_map(|path| {
+        let bytes = std::fs::read(&path).unwrap();
+        Some((SegmentHeader::decode(&bytes)?, path, bytes))
+    });
+    let Some((header, path, mut bytes)) = segments.max_by_key(|(header, ..)| header.generation) else { return };
+    let offsets = (0..bytes.len()).step_by(BLOCK_BYTES);
+    let batches = offsets.filter_map(|offset| BatchDirectory::decode(&bytes, offset, header.salt));
+    let Some(batch) = batches.choose(random) else { return };
+    let payload = batch.entries.iter().filter_map(Entry::get_data).choose(random).filter(|_| random.random());
+    bytes[payload.map_or(batch.span.start, |entry| entry.span.start) as usize] ^= 0xff;
+    std::fs::write(path, bytes).unwrap();
 }
 
 #[test]
