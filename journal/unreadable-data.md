@@ -51,7 +51,14 @@ A holder whose map entry is older than the attempt has run since it gave its rec
 Every other uncompared holder counts as possibly lost, and the leader answers `VerificationPending` if those could make a stripe unreadable.
 That takes three servers of one stripe. The command names version 0, and trusts none.
 
+That argument fails for an inherited incremental variable, whose fragments are older than the attempt. With three disks emptied before
+the attempt and a failover just before the commit, the commit succeeded (`failover_hides_no_inherited_loss`). An attempt with inherited
+arrays therefore trusts no holder either. The map version of the base's attempt would not do, because the base inherits too, and no
+checkpoint stores one. After a failover such a commit waits for one scan of the group's index; other commits do not.
+
+A scan of a large index can outlast a client's timeout, and one failed server must not fail a commit. So `VerificationPending` carries the
+leader's count of compared stripes, and the timeout restarts whenever that changes.
+
 ## Limits
 
-The answer is what the pool knows. Corruption that nothing has read, and a failure after the check, are not in it. Nor does a commit
-find an inherited incremental variable's loss from before its attempt, if the group's leader is new and still comparing.
+The answer is what the pool knows. Corruption that nothing has read, and a failure after the check, are not in it.

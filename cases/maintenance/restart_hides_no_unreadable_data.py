@@ -8,20 +8,17 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from comparison_support import prolong_comparisons
 from support import MIB, assert_equal, assert_true, run_case, wait_until, write_checkpoint
 
 FAILED_SERVERS = [0, 6, 12]
 RESTART_COUNT = 5
 THREAD_COUNT = 8
-# The stripes of an older container prolong the comparison.
-VALUE_COUNT, VALUE_BYTES = 6000, 20_000
 
 
 def check_behaviour(pool):
-    values = pool.open_run("older").open_object(1)
-    with ThreadPoolExecutor(32) as executor:
-        list(executor.map(lambda index: values.put("dkey", str(index), bytes(VALUE_BYTES)), range(VALUE_COUNT)))
     write_checkpoint(pool.open_run(), 1, 4 * MIB)
+    prolong_comparisons()
     for index in FAILED_SERVERS:
         pool.kill_server(index)
     for index in FAILED_SERVERS:

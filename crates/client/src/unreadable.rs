@@ -50,7 +50,7 @@ impl Container {
         trusted_version: MapVersion,
     ) -> Result<BTreeSet<(ObjectId, u32, u32)>> {
         let (mut all_objects, mut cursor) = (BTreeSet::new(), None);
-        let mut timer = RetryTimer::for_session(self.get_session());
+        let (mut timer, mut last_compared_count) = (RetryTimer::for_session(self.get_session()), None);
         loop {
             let search = UnreadableSearch {
                 container: self.get_id(),
@@ -63,8 +63,14 @@ impl Container {
                     all_objects.extend(objects);
                     cursor
                 }
-                GroupReply::VerificationPending if timer.wait_for_retry().await => continue,
-                GroupReply::VerificationPending => {
+                GroupReply::VerificationPending { compared_stripe_count } => {
+                    // The comparison of a large index can take longer than the timeout.
+                    if last_compared_count.replace(compared_stripe_count) != Some(compared_stripe_count) {
+                        timer = RetryTimer::for_session(self.get_session());
+                    }
+                    if timer.wait_for_retry().await {
+                        continue;
+                    }
                     return Err(Error::Unavailable(format!(
                         "group {group} is still verifying its servers' fragments after a restart or a failover; run \
                          `epochstore wait`, and repeat the call"

@@ -153,8 +153,10 @@ impl Ownership {
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
         lifecycle.wait_until(|state| state.try_start_verification(self.attempt)).await;
+        // An inherited array's holders may have lost its fragments before the attempt began.
+        let trusted_version = if self.inherited_arrays.is_empty() { self.map_version } else { MapVersion(0) };
         // The round above has ended, so the pool knows of every server that failed before it.
-        let readability = Box::pin(verify_readable(container, self.attempt, self.map_version, &candidate));
+        let readability = Box::pin(verify_readable(container, self.attempt, trusted_version, &candidate));
         tokio::try_join!(self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT), readability)?;
         self.verify_no_accepted_loss()?;
         let promotion = container.promote_candidate(&candidate, self.attempt.into()).await;

@@ -34,17 +34,17 @@ async fn list_objects(container: &Container, attempt: AttemptId, snapshot: &Snap
 }
 
 /// Fails if a part of the attempt in `candidate` stays unreadable for the session's timeout. Servers that return sooner, as
-/// after a restart or a short partition, cost only time. `begin_version` is the map version at the attempt's beginning.
+/// after a restart or a short partition, cost only time. All of its data was stored under `trusted_version` or later.
 pub(crate) async fn verify_readable(
     container: &Container,
     attempt: AttemptId,
-    begin_version: MapVersion,
+    trusted_version: MapVersion,
     candidate: &Snapshot,
 ) -> Result<()> {
     let session = container.get_pool().get_session();
     let mut timer = RetryTimer::for_session(session);
     loop {
-        let unreadable = container.find_unreadable_objects_since(&[candidate.epoch], begin_version).await?.remove(0);
+        let unreadable = container.find_unreadable_objects_since(&[candidate.epoch], trusted_version).await?.remove(0);
         if unreadable.is_empty() || unreadable.is_disjoint(&list_objects(container, attempt, candidate).await?) {
             return Ok(());
         }

@@ -45,6 +45,8 @@ pub(crate) struct DamageTable {
     reports: BTreeSet<(ContainerId, FragmentId)>,
     /// The reports that wait for the return of an unreachable holder, with that holder.
     deferred_reports: BTreeMap<(ContainerId, FragmentId), ServerId>,
+    /// How many stripes this leader has compared with a holder, repetitions included.
+    pub compared_stripe_count: u64,
     /// Why the last repair of damage left work.
     pub repair_obstacle: Option<Obstacle>,
     /// Why fragments remain on former members.

@@ -46,7 +46,7 @@ impl Maintenance {
                         objects.insert((object, count_epochs_below(visible.start), count_epochs_below(visible.end)));
                     });
                 } else if may_be_unreadable(&stripe.holders, &damaged_holders) {
-                    return GroupReply::VerificationPending;
+                    return GroupReply::VerificationPending { compared_stripe_count: damage.compared_stripe_count };
                 }
             }
             objects.retain(|(_, start, end)| start < end);

@@ -45,6 +45,9 @@ pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers:
         let calls = remaining.iter().map(|holder| find_missing(context, group, scope, &stripes, holder.server));
         let mut results = join_all(calls).await.into_iter();
         remaining.retain(|_| results.next().is_some_and(|result| result.map_err(|error| outcome = Err(error)).is_ok()));
+        if !remaining.is_empty() {
+            group.damage.lock().compared_stripe_count += stripes.len() as u64;
+        }
     }
     remaining.into_iter().for_each(|holder| group.damage.lock().finish_verification(holder));
     outcome
