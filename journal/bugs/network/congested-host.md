@@ -25,7 +25,7 @@ Its waiting connections are told so, spread over time, and their sessions then p
 A retransmission is no evidence by itself: busy processes on loopback caused them too, and their host was taken for congested. The probe must still be unacknowledged after 0.3 s.
 
 Without the limit of 6 s, the late grant of one paused process stopped its whole host for as long as the losses went on. A model shows that;
-on real processes the losses paused often enough to end each stop within 10 s.
+on real processes, no run with 15% to 35% loss stopped for good.
 
 **Cost.** While its host is congested, a session learns of a new map up to 4 s later.
 
@@ -33,7 +33,8 @@ on real processes the losses paused often enough to end each stop within 10 s.
 then hears nothing for its timeout. A connection whose granted payload has not begun to arrive gets no progress reports, which is the
 probable cause. The case takes about 210 s, because many fragments are stored twice.
 
-A lossy host whose processors are also overloaded can be taken for congested, for 3 s at a time. With 15% loss, its writers had 2 to 9 times fewer
-writes than with 0.5.0 in most intervals of 5 s, in single runs on a busy machine.
+A lossy host whose processors are also overloaded is probably taken for congested, for 3 s at a time. With 15% loss, its writers had 2 to 9 times fewer
+writes than with 0.5.0 in most intervals of 5 s. Those were single runs on a busy machine, of a build with debug assertions against a release.
+On a network that reorders packets, any later stall of 10 ms also counts as a loss, because the kernel's counter is read only at stalls.
 
 **Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`, which is expected to fail in some runs.
