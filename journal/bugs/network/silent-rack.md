@@ -16,7 +16,8 @@ full rate until they answered, and six of them were neighbours in the same rack:
 whose delay then stretched every timeout. Servers were also found one by one, and each map version cost all others work. The leader now
 [confirms a fault domain once](../../flapping-links.md#a-fault-domain-counts-as-one), without witnesses from it, and marks it down in one version.
 With 999 servers, all 111 were then marked down about 1 s after the first report. That run had 4 of 32 cores, and one put still timed out,
-because the leader of the pool service needed over 20 s for the groups' failovers. Each server also spent [45 ms on spares](../../balanced-spares.md#cost-of-the-computation), which is fixed. With 270 on four cores of a host with a load average of 700, the puts took 15 s of the allowed 20 s.
+because the leader of the pool service needed over 20 s for the groups' failovers. Each server also spent [45 ms on spares](../../balanced-spares.md#cost-of-the-computation), which is fixed.
+In two runs after that, on a loaded host, the puts took 6.0 and 6.2 s. In the first, all servers together used 30 CPU seconds meanwhile, and the leader 0.5. With 270 on four cores of a host with a load average of 700, the puts took 15 s of the allowed 20 s.
 
 Tests: `silent_rack_fails_checkpoint`, and `all_servers_of_a_silent_rack_are_confirmed_at_once`.
 
