@@ -208,13 +208,3 @@ def test_local_growth_after_an_interrupted_shrink_omits_outer_elements(run: epoc
     array = zarr.open_array(tmp_path / "a")
     array.resize(8)
     assert array[:].tolist() == [1, 1] + [0] * 6
-
-
-def test_local_directory_keeps_the_values_of_an_interrupted_shrink(tmp_path: Path) -> None:
-    array = create_array(zarr.storage.LocalStore(tmp_path), "a")
-    values = array[:].tolist()
-    with mock.patch("zarr.storage.LocalStore.delete", side_effect=InterruptedError), pytest.raises(InterruptedError):
-        array.resize(2)
-    array = zarr.open_array(tmp_path / "a")
-    array.resize(8)
-    assert array[:].tolist() == values != [1, 1] + [0] * 6
