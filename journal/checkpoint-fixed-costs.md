@@ -36,14 +36,15 @@ Variables and attributes are also stored under separate digests. Otherwise one s
 variables, in the commit and in the manifest that every reader loads.
 
 **Limit.** A writer with both shared variables and one of its own still has such a list, and the same holds for attributes. Cutting the lists into
-chunks by their contents would share the equal parts; it needs a change of the manifest, and was not built.
+chunks by their contents would share the equal parts; it needs a change of the manifest, and was not built. With 1,000 writers and 400 shared variables,
+the commit takes 55 MiB (`own_variables_multiply_schemas`).
 
 ## Tickets
 
 **Problem.** Each flush waited for a ticket from the pool service, whose overload failed a job of 6,000 ranks.
 
 A ticket makes a later put win over a flush that has returned. No put has to win over the flush that a commit makes, so its pieces take the
-highest possible ticket without a request. That covers the first process's commit, every rank of a shared commit, and all but rank 0 in
+highest possible ticket without a request. That covers the first process's commit, every attached rank of a shared commit, and all but rank 0 in
 `epochstore_mpi_commit`. The tickets that are drawn some time after a put remain, but nothing waits for them.
 
 An explicit flush or close still needs one: the program may let another rank overwrite afterwards, and the two share no group.

@@ -19,6 +19,15 @@ ordinary commit once the writer count is reached. So the rules of a commit are u
 then refused with `Fenced`. So such a rank looks for its own close, in the latest state and then in the snapshot. That also tells it from a writer beyond
 the count, which must not be told that its data is in the checkpoint. This was found by reasoning, and no test forces it.
 
+**Faults that testing found.** Each has a case that failed before its fix.
+
+| fault | cause | fix | case |
+|---|---|---|---|
+| A put through a copy lost to the first process's earlier put. | That process had started the commit before it made the copy, so its puts had the highest possible ticket. | It draws a ticket in a shared commit, and Python still flushes it before a copy. | `export_after_shared_commit_start` |
+| Such a copy did not find the first process's variables. | A closed handle publishes nothing. | The start publishes if no export has. | the same |
+| An MPI job waited forever, with all ranks alive. | A rank that the pool refuses cannot store its failure. | Each test, and a wait once per second, passes it to rank 0 by a reduction. A report that gets `NoSpace` is now repeated too. | `mpi_rank_cannot_report_failure` |
+| Writers polled forever after an outage had failed the commit. | The result and the abort got 1 s, so the attempt stayed open. | The result's write is repeated in the background. | `shared_commit_fails_during_outage` |
+
 **Limits.** A rank that cannot reach the pool repeats its failure report only while its process lives. The time for which a rank with 3 GB blocks, and the slowdown of
 a computation on the same core, were not measured.
 

@@ -155,6 +155,7 @@ class _LocalWriter:
         self.is_owner = is_owner
         self.blocks: list[_Block] = []
         self.has_ended = False
+        self.has_shared_commit = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
 
@@ -190,6 +191,7 @@ class _LocalWriter:
     def start_shared_commit(self) -> None:
         # A refused start must leave the blocks as they are.
         self.native.start_shared_commit(self.writer_id)
+        self.has_shared_commit = True
         self.release_own_blocks()
 
     def wait_for_blocks(self) -> None:
@@ -251,7 +253,9 @@ class _LocalWriter:
             self.native.close_as(None)
 
     def prepare_copy(self) -> None:
-        if self.process_id == os.getpid() and not self.has_ended and (self.is_owner or self.blocks):
+        # The other writers of a shared commit may get their copies after the owner has started it.
+        accepts_copies = not self.has_ended or (self.is_owner and self.has_shared_commit)
+        if self.process_id == os.getpid() and accepts_copies and (self.is_owner or self.blocks):
             # If this fails, the flush makes the definitions visible.
             with contextlib.suppress(Error):
                 self.native.publish_handle()

@@ -26,7 +26,7 @@ use crate::lifecycle::{LifecycleGuard, PromotionOutcome};
 use crate::names::AttemptId;
 use crate::readability::verify_readable;
 use crate::record::open_run_object;
-use crate::shared_commit::store_result;
+use crate::shared_commit::{repeat_result_store, store_result};
 use crate::variable_reader::Storage;
 use crate::write::{CloseSet, WriterTable, merge_records, sort_flush_records};
 use crate::{CheckpointInfo, CheckpointReader, Run, VariableReader};
@@ -91,11 +91,10 @@ impl Ownership {
             Err(error) => Err(error),
         };
         guard.running.record_result(result.as_ref().err().cloned());
+        let (container, mut is_result_stored) = (self.run.get_container(), false);
         // An abort is safe even if the checkpoint was recorded after all, since it leaves checkpoints as they are.
         let cleanup = async {
-            if is_awaited && let Err(error) = store_result(self.run.get_container(), self.attempt, &result).await {
-                tracing::warn!(step = self.attempt.step, %error, "storing the result of a commit failed");
-            }
+            is_result_stored = is_awaited && store_result(container, self.attempt, &result).await.is_ok();
             if result.is_ok() {
                 return self.finish_commit().await;
             }
@@ -105,6 +104,9 @@ impl Ownership {
         // This does not change the commit's result. The next attempt repeats it.
         if let Err(error) = cleanup_result {
             tracing::warn!(step = self.attempt.step, %error, "cleaning up after a commit failed");
+        }
+        if is_awaited && !is_result_stored {
+            repeat_result_store(container.clone(), self.attempt, result.clone());
         }
         drop(guard);
         result

@@ -162,10 +162,10 @@ async fn close_output(
         Error::Fenced { .. } if is_close_stored(&output, attempt).await == Ok(true) => return Ok(()),
         Error::Fenced { .. } => {}
         // The caller has already waited for a whole timeout.
-        error if is_outage(error) => drop(tokio::spawn(repeat_failure_report(output.clone(), reason))),
+        error if is_outage(error) => repeat_failure_report(output.clone(), reason),
         _ => {
-            if output.report_failure(&reason).await.is_err_and(|error| is_outage(&error)) {
-                tokio::spawn(repeat_failure_report(output.clone(), reason));
+            if output.report_failure(&reason).await.is_err_and(|error| is_transient(&error)) {
+                repeat_failure_report(output.clone(), reason);
             }
         }
     }
@@ -173,10 +173,22 @@ async fn close_output(
     Err(error)
 }
 
-async fn repeat_failure_report(output: Arc<Output>, reason: String) {
-    while output.report_failure(&reason).await.is_err_and(|error| is_outage(&error)) {
-        tokio::time::sleep(POLL_DELAY_MAX).await;
-    }
+/// Repeats [`Output::report_failure`] in the background, until it is stored or refused permanently.
+fn repeat_failure_report(output: Arc<Output>, reason: String) {
+    tokio::spawn(async move {
+        while output.report_failure(&reason).await.is_err_and(|error| is_transient(&error)) {
+            tokio::time::sleep(POLL_DELAY_MAX).await;
+        }
+    });
+}
+
+/// Repeats [`store_result`] in the same way. An attempt whose abort has failed too stays open, so only this ends the polls.
+pub(crate) fn repeat_result_store(container: Container, attempt: AttemptId, result: Result<CheckpointInfo>) {
+    tokio::spawn(async move {
+        while store_result(&container, attempt, &result).await.is_err_and(|error| is_transient(&error)) {
+            tokio::time::sleep(POLL_DELAY_MAX).await;
+        }
+    });
 }
 
 /// A commit creates its snapshot before it removes the close from the latest state, so this order misses none.
@@ -247,6 +259,10 @@ async fn load_progress(run: &Run, attempt: AttemptId) -> Result<Progress> {
         (None, Some(AttemptStatus::Open | AttemptStatus::OpenOverlapping)) => Progress::Pending,
         (None, _) => Progress::Abandoned,
     })
+}
+
+fn is_transient(error: &Error) -> bool {
+    is_outage(error) || matches!(error, Error::NoSpace(_))
 }
 
 fn is_outage(error: &Error) -> bool {

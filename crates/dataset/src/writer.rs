@@ -23,7 +23,7 @@ use crate::incremental::{IncrementalAccess, acquire_arrays, create_recorded_arra
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
 use crate::shared_commit::BackgroundClose;
-use crate::write::{AttachOptions, BlobLog, Declarations, Output};
+use crate::write::{AttachOptions, BlobLog, Declarations, Output, build_failure_error};
 use crate::{Attribute, CheckpointInfo, VariableDefinition, VariableWriter};
 
 /// Upper bound of the wait in [`CheckpointWriter::abandon`].
@@ -53,8 +53,8 @@ pub(crate) struct SharedWriter {
     ownership: Option<Ownership>,
     /// The commit, once it has started. An abort holds the lock, so the two never overlap.
     commit: tokio::sync::Mutex<Option<PendingCommit>>,
-    /// Ends a shared commit's wait for the other writers.
-    on_abort: tokio::sync::Notify,
+    /// Ends a shared commit's wait for the other writers, once it has an error.
+    wait_failure: tokio::sync::SetOnce<Error>,
     /// Set once an attached handle has started a shared commit.
     background_close: OnceLock<BackgroundClose>,
 }
@@ -124,7 +124,7 @@ impl CheckpointWriter {
             attach_options: attach_options.map(OnceLock::from).unwrap_or_default(),
             ownership,
             commit: tokio::sync::Mutex::default(),
-            on_abort: tokio::sync::Notify::new(),
+            wait_failure: tokio::sync::SetOnce::new(),
             background_close: OnceLock::new(),
         };
         Self { shared: Arc::new(shared), _commit_waiter: None }
@@ -303,6 +303,7 @@ impl CheckpointWriter {
 
     /// Ends this writer's part of a commit that completes in the background, once all writers of [`Self::set_writer_count`]
     /// have called this or [`Self::close_permanently`]. It waits for nothing. `failure` fails the commit with that reason.
+    /// A repetition with a `failure` is refused on an attached handle, and otherwise fails a commit that still lacks a writer.
     ///
     /// On every handle, [`Self::test_commit`] then tells whether the commit has ended, and [`Self::commit`] returns its
     /// result. A missing writer leaves it pending until [`Self::abort`]. The job's next beginning waits while it is.
@@ -321,16 +322,28 @@ impl CheckpointWriter {
         }
         let Some(ownership) = ownership else {
             self.shared.decompositions.clear();
+            if failure.is_some() && background_close.get().is_some() {
+                output.check_open()?;
+            }
             background_close
                 .get_or_init(|| BackgroundClose::start(output.clone(), *attempt, writer_id, failure.map(String::from)));
             return Ok(());
         };
-        // The export may follow.
-        ownership.is_shared.fetch_or(ownership.writer_count.load(Ordering::SeqCst) > 1, Ordering::SeqCst);
-        if let Some(reason) = failure.filter(|_| output.check_open().is_ok()) {
-            output.record_failure(reason);
+        // An export that follows can no longer publish. If this fails, the commit's flush makes the definitions visible.
+        if ownership.writer_count.load(Ordering::SeqCst) > 1 && !ownership.is_shared.load(Ordering::SeqCst) {
+            let _ = self.publish_handle().await;
+        }
+        match failure {
+            Some(reason) if output.check_open().is_ok() => output.record_failure(reason),
+            Some(reason) => drop(self.shared.wait_failure.set(build_failure_error(attempt.step, reason))),
+            None => {}
         }
         self.spawn_commit(true).await.map(drop)
+    }
+
+    /// Returns the first failure of this handle's puts or background close so far. It waits for nothing.
+    pub fn check_failure(&self) -> Result<()> {
+        self.shared.output.check_failure()
     }
 
     /// Returns whether a started commit has ended, after waiting up to `timeout` for that. A timeout aborts nothing.
@@ -396,7 +409,7 @@ impl CheckpointWriter {
         let ownership = self.require_ownership("abort").await?;
         let commit = self.shared.commit.lock().await;
         if let Some(commit) = commit.clone() {
-            self.shared.on_abort.notify_one();
+            let _ = self.shared.wait_failure.set(self.build_abort_error());
             match commit.await {
                 Ok(_) => return Ok(()),
                 Err(error) if error == self.build_abort_error() => self.mark_reported(),
@@ -465,7 +478,7 @@ impl CheckpointWriter {
         tokio::select! {
             biased;
             result = Box::pin(ownership.wait_for_writers()) => result,
-            () = self.shared.on_abort.notified() => Err(self.build_abort_error()),
+            error = self.shared.wait_failure.wait() => Err(error.clone()),
         }
     }
 
@@ -481,7 +494,8 @@ impl CheckpointWriter {
         }
         let output = &self.shared.output;
         output.check_open()?;
-        output.close_for_commit();
+        // While a shared commit waits, other writers can follow this handle's flush, which therefore needs a ticket.
+        if is_shared { output.close() } else { output.close_for_commit() }
         let commit_guard = ownership.announce_commit();
         let (writer, step) = (self.clone_for_task(), self.get_step());
         let task = tokio::spawn(async move {

@@ -237,6 +237,11 @@ module epochstore_bindings
       integer(c_int64_t), value :: checkpoint
     end function
 
+    integer(c_int) function c_check_failure(checkpoint) bind(c, name='epochstore_check_failure')
+      import
+      integer(c_int64_t), value :: checkpoint
+    end function
+
     integer(c_int) function c_start_shared_commit(checkpoint, status) bind(c, name='epochstore_start_shared_commit')
       import
       integer(c_int64_t), value :: checkpoint

@@ -311,11 +311,15 @@ int epochstore_start_commit(epochstore_handle checkpoint);
 
 // Ends this writer's part of a commit that completes in the background, once all writers of
 // epochstore_set_writer_count() have called this or closed their handles. It waits for nothing. `status` is the result
-// of this writer's defines and puts: any error fails the commit, with this thread's last message.
+// of this writer's defines and puts: any error fails the commit, with this thread's last message. A repetition with an
+// error is refused on an attached handle, and otherwise fails a commit that still lacks a writer.
 //
 // A missing writer leaves the commit pending, and the job's next beginning waits while it is. On an attached handle,
 // epochstore_flush(), epochstore_close() and the exit wait only for that handle's data.
 int epochstore_start_shared_commit(epochstore_handle checkpoint, int status);
+
+// Returns the first failure of this handle's puts or background close so far. It waits for nothing, and sends no request.
+int epochstore_check_failure(epochstore_handle checkpoint);
 
 // Stores in `is_done` whether the commit that this handle has started has ended, and then returns its result, which
 // is the same for all writers. It waits for nothing.

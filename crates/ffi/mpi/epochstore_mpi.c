@@ -2,10 +2,11 @@
 
 #include "epochstore_mpi.h"
 
+#include <inttypes.h>
 #include <limits.h>
 #include <stdio.h>
 
-enum { ROOT_RANK = 0, MESSAGE_BYTES_MAX = 2048 };
+enum { ROOT_RANK = 0, MESSAGE_BYTES_MAX = 2048, FAILURE_CHECK_INTERVAL_SECONDS = 1 };
 
 // Converts the result of an MPI call. It is an error only if the communicator's error handler returns.
 static int check_mpi(int mpi_status) {
@@ -122,6 +123,15 @@ int epochstore_mpi_start_commit(MPI_Comm comm, epochstore_handle checkpoint, int
     return epochstore_start_shared_commit(checkpoint, status);
 }
 
+// Makes the pending commit fail if a rank has failed. That rank may be unable to store its failure in the pool.
+static void forward_failure(MPI_Comm comm, epochstore_handle checkpoint) {
+    int is_root = get_rank(comm) == ROOT_RANK;
+    int status = is_root ? EPOCHSTORE_OK : epochstore_check_failure(checkpoint);
+    // A fence means that the attempt has ended or has all its writers, which the root detects by itself.
+    status = epochstore_mpi_share_status(comm, status == EPOCHSTORE_ERROR_FENCED ? EPOCHSTORE_OK : status);
+    if (is_root && status != EPOCHSTORE_OK) epochstore_start_shared_commit(checkpoint, status);
+}
+
 int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int *is_done) {
     int status = epochstore_mpi_wait_for_commit(comm, checkpoint, 0);
     if (!is_done) return epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "is_done is NULL");
@@ -131,21 +141,33 @@ int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int
 
 int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint, double timeout_seconds) {
     struct {
-        int status;
+        int status, is_last_interval;
         char message[MESSAGE_BYTES_MAX];
-    } result = {EPOCHSTORE_OK, ""};
+    } result = {EPOCHSTORE_OK, 0, ""};
     if (!checkpoint) return epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "checkpoint is NULL");
-    if (get_rank(comm) == ROOT_RANK && *checkpoint) {
-        result.status = epochstore_wait_for_commit(*checkpoint, timeout_seconds);
-        snprintf(result.message, sizeof result.message, "%s", epochstore_get_error_message());
+    for (double remaining_seconds = timeout_seconds;; remaining_seconds -= FAILURE_CHECK_INTERVAL_SECONDS) {
+        if (get_rank(comm) == ROOT_RANK && *checkpoint) {
+            result.is_last_interval = !(timeout_seconds < 0 || remaining_seconds > FAILURE_CHECK_INTERVAL_SECONDS);
+            double seconds = result.is_last_interval ? remaining_seconds : FAILURE_CHECK_INTERVAL_SECONDS;
+            result.status = epochstore_wait_for_commit(*checkpoint, seconds);
+            snprintf(result.message, sizeof result.message, "%s", epochstore_get_error_message());
+            int64_t step;
+            if (result.status == EPOCHSTORE_ERROR_TIMED_OUT && !epochstore_get_step(*checkpoint, &step)) {
+                snprintf(result.message, sizeof result.message,
+                         "the commit of step %" PRId64 " is still pending after timeout_seconds=%g: data is in flight, or "
+                         "a rank has not started the commit; wait again, or abort it on rank 0",
+                         step, timeout_seconds);
+            }
+        }
+        int mpi_status = check_mpi(MPI_Bcast(&result, sizeof result, MPI_BYTE, ROOT_RANK, comm));
+        if (mpi_status != EPOCHSTORE_OK) return mpi_status;
+        if (result.status != EPOCHSTORE_ERROR_TIMED_OUT) break;
+        forward_failure(comm, *checkpoint);
+        if (result.is_last_interval) return epochstore_set_error(result.status, result.message);
     }
-    int mpi_status = check_mpi(MPI_Bcast(&result, sizeof result, MPI_BYTE, ROOT_RANK, comm));
-    if (mpi_status != EPOCHSTORE_OK) return mpi_status;
-    if (result.status != EPOCHSTORE_ERROR_TIMED_OUT) {
-        // The outcome is decided, so the result of closing changes nothing.
-        epochstore_close(*checkpoint);
-        *checkpoint = 0;
-    }
+    // The outcome is decided, so the result of closing changes nothing.
+    epochstore_close(*checkpoint);
+    *checkpoint = 0;
     return result.status == EPOCHSTORE_OK ? EPOCHSTORE_OK : epochstore_set_error(result.status, result.message);
 }
 

@@ -36,7 +36,8 @@ int epochstore_mpi_commit(MPI_Comm comm, epochstore_handle checkpoint, int statu
 int epochstore_mpi_start_commit(MPI_Comm comm, epochstore_handle checkpoint, int status);
 
 // Stores in `is_done` whether the commit has ended, with one broadcast. If so, it returns the commit's result, closes
-// the handle and sets `*checkpoint` to 0. The handle 0 is done, and has succeeded.
+// the handle and sets `*checkpoint` to 0. The handle 0 is done, and has succeeded. Otherwise one reduction passes on the
+// failure of a rank that cannot store it in the pool.
 int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int *is_done);
 
 // Like epochstore_mpi_test_commit(), but waits for the end. After rank 0's `timeout_seconds`, unless that is negative,

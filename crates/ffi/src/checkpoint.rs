@@ -178,7 +178,8 @@ pub extern "C" fn epochstore_start_commit(checkpoint: Handle) -> c_int {
 
 /// Ends this writer's part of a commit that completes in the background, once all writers of
 /// epochstore_set_writer_count() have called this or closed their handles. It waits for nothing. `status` is the result
-/// of this writer's defines and puts: any error fails the commit, with this thread's last message.
+/// of this writer's defines and puts: any error fails the commit, with this thread's last message. A repetition with an
+/// error is refused on an attached handle, and otherwise fails a commit that still lacks a writer.
 ///
 /// A missing writer leaves the commit pending, and the job's next beginning waits while it is. On an attached handle,
 /// epochstore_flush(), epochstore_close() and the exit wait only for that handle's data.
@@ -191,6 +192,12 @@ pub extern "C" fn epochstore_start_shared_commit(checkpoint: Handle, status: c_i
         let writer = get_writer(checkpoint)?;
         Ok(writer.block_on(writer.start_shared_commit(failure.as_deref()))?)
     })
+}
+
+/// Returns the first failure of this handle's puts or background close so far. It waits for nothing, and sends no request.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_check_failure(checkpoint: Handle) -> c_int {
+    run_call(|| Ok(get_writer(checkpoint)?.check_failure()?))
 }
 
 /// Stores in `is_done` whether the commit that this handle has started has ended, and then returns its result, which

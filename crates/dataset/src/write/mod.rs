@@ -48,7 +48,7 @@ pub(crate) use closes::{CloseSet, CloseWatcher};
 pub(crate) use declarations::Declarations;
 pub(crate) use deferred::build_index_shard;
 pub(crate) use merge::{merge_records, sort_flush_records};
-pub(crate) use output::{AttachOptions, Output, OutputCall};
+pub(crate) use output::{AttachOptions, Output, OutputCall, build_failure_error};
 pub(crate) use pages::write_streams;
 pub(crate) use string_overwrites::BlobLog;
 pub(crate) use units::PutData;

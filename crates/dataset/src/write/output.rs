@@ -130,6 +130,10 @@ impl Output {
         self.queue.record_failure(build_failure_error(self.step, reason));
     }
 
+    pub(crate) fn check_failure(&self) -> Result<()> {
+        self.queue.check_failure()
+    }
+
     pub(crate) fn check_open(&self) -> Result<()> {
         if self.is_closed.load(Ordering::SeqCst) {
             let (step, action) =
@@ -340,7 +344,7 @@ impl Output {
     }
 }
 
-pub(super) fn build_failure_error(step: i64, reason: &str) -> Error {
+pub(crate) fn build_failure_error(step: i64, reason: &str) -> Error {
     Error::ConditionFailed(format!("step {step} cannot commit: a rank has failed: {reason}"))
 }
 
