@@ -28,7 +28,34 @@ the count, which must not be told that its data is in the checkpoint. This was f
 | An MPI job waited forever, with all ranks alive. | A rank that the pool refuses cannot store its failure. | Each test, and a wait once per second, passes it to rank 0 by a reduction. A report that gets `NoSpace` is now repeated too. | `mpi_rank_cannot_report_failure` |
 | Writers polled forever after an outage had failed the commit. | The result and the abort got 1 s, so the attempt stayed open. | The result's write is repeated in the background. | `shared_commit_fails_during_outage` |
 
-**Limits.** A rank that cannot reach the pool repeats its failure report only while its process lives. The time for which a rank with 3 GB blocks, and the slowdown of
-a computation on the same core, were not measured.
+**Limits.** A rank that cannot reach the pool repeats its failure report only while its process lives.
+
+## Blocked time
+
+One attached C rank defined and put 400 variables with `all_ranks_define` and default buffers, and then computed until the commit ended. It and its
+background thread had one core, and 6 servers on tmpfs had two others. The build was optimized, without LTO. The host's load was about 150, so
+elapsed times are upper bounds. The ranges are in ms, over three runs, with two checkpoints each at 200 MiB.
+
+| | 200 MiB, random | 200 MiB, smooth floats | 3 GB, random |
+|---|---|---|---|
+| `memcpy` into touched pages | 17-20 | 15-23 | 216-377 |
+| `memcpy` into new pages | 112-137 | 104-135 | 1,747-2,265 |
+| blocked in defines, puts and the start | 112-238 | 72-228 | 2,086-3,055 |
+| the caller's processor time in those | 22-83 | 21-99 | 322-656 |
+| the start alone | 0.1 or less | 0.1 or less | 0.1 or less |
+| until the commit's end | 296-449 | 590-779 | 2,183-3,278 |
+| the background thread's processor time | 166-199 | 275-352 | 1,629-2,451 |
+| computation lost after the start | 9-135 | 186-285 | 15-83 |
+
+The `memcpy` of 3 GB is scaled from 512 MiB.
+
+The target is twice a `memcpy` plus 50 ms, for data that fits the buffer. **It is met against a copy into new pages, and missed against one into touched
+pages**, where it is about 90 ms. The background thread starts at the first put and shares the core, the buffers are new for each checkpoint, and a put
+can [wait for a sent block](write-buffer.md) instead of touching a new one. These causes were not separated. With a second core that the rank shared with servers, it blocked
+for 69 to 353 ms.
+
+A rank with 3 GB blocks for over 90% of its transfer, because a handle buffers 256 MiB. Hiding that needs a larger `put_buffer_bytes`, or zero-copy puts.
+On a shared core the background thread takes 0.6 to 1.0 s per GiB of random bytes from the model, and 1.4 to 1.8 s per GiB of these floats. While it
+runs, the computation gets 52 to 90% of the core.
 
 **Tests.** The case `shared_commit_under_faults`, the MPI tests in C and Fortran, and about half of the simulator's commits that have no late rank.

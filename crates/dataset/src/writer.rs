@@ -495,7 +495,11 @@ impl CheckpointWriter {
         let output = &self.shared.output;
         output.check_open()?;
         // While a shared commit waits, other writers can follow this handle's flush, which therefore needs a ticket.
-        if is_shared { output.close() } else { output.close_for_commit() }
+        if is_shared {
+            output.close()
+        } else {
+            output.close_for_commit()
+        }
         let commit_guard = ownership.announce_commit();
         let (writer, step) = (self.clone_for_task(), self.get_step());
         let task = tokio::spawn(async move {
