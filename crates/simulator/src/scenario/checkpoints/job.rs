@@ -189,7 +189,7 @@ impl OpenAttempt<'_> {
     /// Has `rank` put `block` of each variable in `names`.
     async fn write_blocks(&self, rank: usize, names: &[&str], block: usize, is_finished: bool) -> Result<()> {
         let (world, writer, start) = (&self.job.world, &self.writers[rank], block * BLOCK_LENGTH);
-        let elements = (start..start + BLOCK_LENGTH).map(|index| ((self.step + 1) << 16 | rank << 12 | index) as u32);
+        let elements = (start..start + BLOCK_LENGTH).map(|index| generate_element(self.step, rank, index));
         for &name in names {
             let mut record = self.get_record();
             let expected = record.contents.entry(name.into()).or_insert_with(|| vec![0; RANK_COUNT * BLOCK_LENGTH]);
@@ -236,6 +236,13 @@ impl OpenAttempt<'_> {
     fn get_record(&self) -> RefMut<'_, Attempt> {
         RefMut::map(self.job.world.ledger.borrow_mut(), |ledger| &mut ledger.attempts[self.step])
     }
+}
+
+/// The elements of rank 0 compress, so the index stores them inline. Those of the other ranks are hashed, and need stripes.
+fn generate_element(step: usize, rank: usize, index: usize) -> u32 {
+    let element = ((step + 1) << 16 | rank << 12 | index) as u32;
+    let mix_bits = |bits: u32| (bits ^ bits >> 16).wrapping_mul(0x9e37_79b9);
+    if rank == 0 { element } else { mix_bits(mix_bits(element)) }
 }
 
 fn define_variable(name: &str) -> VariableDefinition {
