@@ -60,4 +60,29 @@ for ever. A test of zero-copy puts found that. The unfinished unit now has no re
 ## Not built
 
 - Units of 16 MiB. Streams record their unit lengths, and readers follow them, but a fragment has at most 512 KiB.
-- A cache of decoded blocks. A loop over single levels fetches and decodes each block once per plane.
+- A cache of decoded blocks. A loop over single levels fetches and decodes each block once per plane; see below.
+
+## Analysts' reads
+
+A loop over levels exceeds the goal of 1.5 times the time of `none`, and sections and columns meet theirs of 3. A prototype cached decoded
+blocks in a budget of `get_buffer_bytes` per connection, for reads that select at most half of their blocks' bytes. It admitted them from a
+group's second such read on, so that a restart keeps none. It is not in the product, because the fault cases have not run with it, and a
+case that repeats a get could pass without reaching a server.
+
+The table has times over those of `none`, for storm fields of 48 x 384 x 512 from 80 writers, on 8 servers in memory. Each figure is a ratio
+of the medians of three or five alternating repetitions. The load average was 170 to 350 on 32 cores, which lengthens round trips, so an
+idle host may have higher ratios without the cache. The cache does not affect volumes, whose spread is noise.
+
+| gets | the product | with the prototype's cache |
+|---|---|---|
+| 48 consecutive levels | 2.36, 1.61 | 0.78, 0.89 |
+| 64 consecutive sections of whole rows | 1.68, 1.40 | 0.23, 0.36 |
+| 64 consecutive sections across rows | 2.04, 1.75 | 0.70, 0.82 |
+| 200 consecutive points | 1.34, 1.52 | 0.84, 0.65 |
+| one level of each of 4 variables | 1.62, 1.56 | 1.50, 1.43 |
+| 40 random sections | 1.88, 1.42 | 1.14, 1.41 |
+| 200 random columns | 1.16, 1.22 | 1.03, 1.19 |
+| 200 random points | 1.16, 1.82 | 1.15, 1.70 |
+| 4 volumes | 0.45, 2.06 | 1.32, 1.55 |
+
+A loop gains nothing if the blocks of one of its gets exceed the cache.
