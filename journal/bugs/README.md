@@ -340,7 +340,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [zarr-handle-keeps-dask-keys](zarr/zarr-handle-keeps-dask-keys.md): A Zarr handle keeps its Dask keys after a write (external).
 - [zarr-hierarchy-creation](zarr/zarr-hierarchy-creation.md): `zarr.create_hierarchy` was unconditional.
 - [zarr-hierarchy-overwrite](zarr/zarr-hierarchy-overwrite.md): A Zarr hierarchy could not overwrite an array with an implicit group.
-- [zarr-local-growth](zarr/zarr-local-growth.md): Growth through Zarr's local store shows the chunks of an interrupted resize (open).
+- [zarr-local-growth](zarr/zarr-local-growth.md): Growth through Zarr's local store shows the chunks of an interrupted resize.
 - [zarr-multi-key-updates](zarr/zarr-multi-key-updates.md): Zarr operations were sequences of independent commits.
 - [zarr-on-mount](zarr/zarr-on-mount.md): Zarr on a mount loses concurrent writes to one chunk (external).
 - [zarr-pickled-shards](zarr/zarr-pickled-shards.md): An unpickled sharded Zarr array of bytes refused writes.

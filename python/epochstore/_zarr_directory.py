@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Hashable, Iterator, Sequence
 from zarr.storage import FsspecStore
 
 from epochstore._open_files import STAGED_NAME_PATTERN
-from epochstore._zarr_calls import INTERNAL_KINDS
+from epochstore._zarr_calls import INTERNAL_KINDS, SHAPE_FLAG_NAME
 from epochstore._zarr_transactions import INTERNAL_PREFIX, encode_key, format_shape_marker_key
 from epochstore._zarr_updates import Blob, Conditions, Updates
 from epochstore.errors import InvalidArgumentError
@@ -20,8 +20,6 @@ from epochstore.zarr_store import ZarrStore
 
 # Removing this prefix and a path deletes that directory with all its descendants.
 _TREE_PREFIX = f"{INTERNAL_PREFIX}t"
-# The flag is empty, because a quota would refuse a file with contents.
-_SHAPE_FLAG_NAME = ".unfinished-resize"
 
 
 class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
@@ -63,7 +61,7 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
         """With `skips_subdirectories`, yield only the first key of each."""
         for key, is_directory in self._list_entries(posixpath.dirname(prefix)):
             name = posixpath.basename(key)
-            if not key.startswith(prefix) or STAGED_NAME_PATTERN.fullmatch(name) or name == _SHAPE_FLAG_NAME.encode():
+            if not key.startswith(prefix) or STAGED_NAME_PATTERN.fullmatch(name) or name == SHAPE_FLAG_NAME.encode():
                 continue
             for descendant in self._iter_keys(key + b"/", skips_subdirectories) if is_directory else [key]:
                 yield descendant
@@ -95,7 +93,7 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
             self._file_system._free_deleted_trees(None if path is None else self._format_path(encode_key(path)))
 
     def _find_shape_flag_key(self, path: str) -> str:
-        return posixpath.join(path, _SHAPE_FLAG_NAME)
+        return posixpath.join(path, SHAPE_FLAG_NAME)
 
     def _commit_key(self, key: str, value: memoryview | None, conditions: Conditions) -> None:
         self._commit_blobs(conditions, {key: value})

@@ -222,7 +222,7 @@ async def resize_arrays(resizes: Sequence[Resize], regions: Sequence[AppendedReg
         transaction.flushes_conditional_updates = bool(regions) and attempt_index >= _OPTIMISTIC_ATTEMPT_COUNT
         # The caller may have computed the new shape from the handle's, so a stale one would truncate an append.
         for array, shape, deletes_chunks in resizes:
-            if deletes_chunks and not any(np.greater(shape, array.shape)):
+            if deletes_chunks and shape != array.shape and not any(np.greater(shape, array.shape)):
                 # No outer element becomes visible, so the new marker also covers an unfinished cleanup.
                 outer_shapes[array.path] = await read_outer_shape(transaction, array)
                 arrays.append(await _reload_metadata(transaction, array, checks_shape=True))

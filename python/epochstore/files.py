@@ -42,6 +42,7 @@ from epochstore._text_files import TextFile, is_readable_file
 from epochstore._zarr_calls import (
     ABANDONED_DELETION_SECONDS,
     INTERNAL_KINDS,
+    SHAPE_FLAG_NAME,
     build_legacy_deletion_error,
     guard_write,
     record_version,
@@ -357,6 +358,8 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             self._refuse_legacy_deletion(path1)
             self._refuse_legacy_deletion(path2)
             self.makedirs(path2, exist_ok=True)
+        elif all(posixpath.basename(self._strip_protocol(path)) == SHAPE_FLAG_NAME for path in (path1, path2)):
+            self._get_native().replace_items([], [((self._encode_path(path2), None), memoryview(b""))], [])
         elif self._strip_protocol(path1) != self._strip_protocol(path2):
             with self.open(path1, "rb") as source, self._open_replacement(path2, "overwrite") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)

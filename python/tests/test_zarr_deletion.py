@@ -199,11 +199,35 @@ def test_copy_of_an_interrupted_resize_omits_outer_elements(
         assert not FileSystem(run).exists(f"{path}/.unfinished-resize")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
-def test_local_growth_after_an_interrupted_shrink_omits_outer_elements(run: epochstore.Run, tmp_path: Path) -> None:
+def shrink_without_clearing(run: epochstore.Run) -> zarr.Array:
     array = create_array(open_url_store(run, "data.zarr"), "a")
     with mock.patch("epochstore._zarr_metadata.clear_outer_elements"):
         array.resize(2)
+    return array
+
+
+def test_download_after_an_interrupted_shrink_is_refused(run: epochstore.Run, tmp_path: Path) -> None:
+    shrink_without_clearing(run)
+    with pytest.raises(epochstore.InvalidArgumentError, match="unfinished append or resize"):
+        FileSystem(run).get("data.zarr/a", str(tmp_path / "a"), recursive=True)
+
+
+@pytest.mark.parametrize("has_flag", [True, False])
+def test_document_is_not_replaced_after_an_interrupted_shrink(run: epochstore.Run, has_flag: bool) -> None:
+    """Releases up to 0.5.0 stored no flag."""
+    shrink_without_clearing(run)
+    file_system, path = FileSystem(run), "data.zarr/a/zarr.json"
+    if not has_flag:
+        file_system.rm_file("data.zarr/a/.unfinished-resize")
+    document = file_system.cat_file(path)
+    for write_document in (lambda: file_system.pipe_file(path, b"{}"), lambda: file_system.open(path, "r+b")):
+        with pytest.raises(epochstore.InvalidArgumentError, match="unfinished append or resize"):
+            write_document()
+    assert file_system.cat_file(path) == document
+
+
+def test_local_growth_after_a_finished_shrink_omits_outer_elements(run: epochstore.Run, tmp_path: Path) -> None:
+    shrink_without_clearing(run).resize(2)
     FileSystem(run).get("data.zarr/a", str(tmp_path / "a"), recursive=True)
     array = zarr.open_array(tmp_path / "a")
     array.resize(8)

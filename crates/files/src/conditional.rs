@@ -16,6 +16,7 @@ use crate::format::{Key, MARKER_AKEYS, PRESENCE_AKEY, decode_value};
 use crate::metadata::decode_record;
 use crate::paths::split_path;
 use crate::transaction::Transaction;
+use crate::unfinished_resize::RESIZE_FLAG_NAME;
 use crate::{Creator, FileError, FileSystem, Node, NodeKind, OpenOptions, Result};
 
 const LOOKUP_CONCURRENCY_MAX: usize = 64;
@@ -303,6 +304,7 @@ impl Transaction<'_> {
         let node = Node { id, kind: NodeKind::File, record_shard: directory.locate_name(name) };
         record.chunk_bytes = self.file_system.choose_chunk_bytes(None)?;
         record.reserved_bytes = record.chunk_bytes.max(length);
+        record.size_min = (name == RESIZE_FLAG_NAME).into();
         self.put_entry(directory, name, node)?;
         self.require_value(&node.build_record_key(), None)?;
         self.put_value(&node.build_record_key(), &record)?;

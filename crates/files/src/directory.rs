@@ -247,6 +247,7 @@ impl FileSystem {
                 Some(replaced) if replaced == node => return Err(FileError::NotFound(quote_name(source_name))),
                 Some(replaced) => {
                     transaction.check_sticky_bit(target_directory, target_name, replaced).await?;
+                    self.check_unfinished_resize(target_directory, target_name, true).await?;
                     transaction
                         .unlink_node(replaced, target_name, node.kind == NodeKind::Directory, is_open(replaced))
                         .await?

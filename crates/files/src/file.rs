@@ -152,6 +152,9 @@ impl FileSystem {
                     result => break (result?, true),
                 }
             };
+            if !is_new {
+                self.check_unfinished_resize(directory, name, is_writable).await?;
+            }
             let label = format!("file {}", quote_name(name));
             let file = self.open_labelled(node, label, is_writable, true).await.map_err(convert_removal_to_conflict)?;
             if is_new {

@@ -39,6 +39,7 @@ mod size;
 mod sticky;
 mod times;
 mod transaction;
+mod unfinished_resize;
 mod unlinked;
 mod write_queue;
 mod write_time;

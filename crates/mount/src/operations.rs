@@ -104,6 +104,9 @@ impl Operations {
         request_retry: impl Fn() -> bool,
     ) -> Result<OpenResponse> {
         let (_guard, file_system) = (inode.destruction_lock.read().await, &self.state.file_system);
+        let (location, is_write) = (inode.location.lock().clone(), flags.0 & libc::O_ACCMODE != libc::O_RDONLY);
+        let check = file_system.check_unfinished_resize(location.parent, location.name.as_bytes(), is_write);
+        check.await.map_err(report_error)?;
         let result = file_system.open_node(inode.node, file_system.is_writable()).await;
         let result = match (result, &*inode.observed_node.lock()) {
             (Err(FileError::Removed(_)), Some(observed)) if !request_retry() => {

@@ -1,4 +1,4 @@
-# Growth through Zarr's local store shows the chunks of an interrupted resize (open)
+# Growth through Zarr's local store shows the chunks of an interrupted resize
 
 **Found** by review. A shrink at a URL stops after the commit of its shape. On a mount or in a download, a later `resize` then shows the truncated values
 instead of the fill value. The chunks of a killed append are stored in the same way.
@@ -9,7 +9,17 @@ instead of the fill value. The chunks of a killed append are stored in the same 
 writes the shape last. So it never has the small shape with whole outer chunks, and a comparison that interrupted it showed only a shrink that had not happened.
 At a URL, readers see the shrink take effect, and the values return later.
 
-**Open.** No fix was built. A field in the array's document that Zarr refuses would also refuse reads. Storing an append's chunks under other names needs one rename
-per chunk, which exceeds a commit. Using the local store's order would give up atomic resizes. A resize at a URL clears the chunks.
+**Fix.** Both ways to a local store refuse while the array has outer chunks, and name the remedy. The files crate refuses to replace `zarr.json` or `.zarray`,
+or to open it for writing, beside the flag or the marker. And the flag cannot be opened, so a download and every tool that copies from a mount fail. It has a size of
+one byte without data, because `tar` opens no empty file and a quota refuses data. A resize to the same shape at a URL now clears the chunks.
+Other file names cost a comparison; a write of a document costs one more read.
 
-**Test.** `test_local_growth_after_an_interrupted_shrink_omits_outer_elements` is expected to fail.
+**Rejected**, by reading.
+- A field in the array's document that Zarr refuses would also refuse reads on a mount during every long append, and consolidated metadata bypasses it.
+- Storing an append's chunks under other names needs one rename per chunk, which exceeds a commit, and Dask's workers update the partial chunks in place.
+- The local store's order shows fill values to a mount's readers during an append, and gives up atomic resizes.
+- Refusing the directory's listing would leave the array out of a backup, and stop `rm -r` and `du`.
+
+**Limit.** An array that 0.5.0 left unfinished has no flag, so only its growth on a mount is refused. The changelog has the upgrade step.
+
+**Tests.** `zarr_local_growth_after_killed_resize`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.

@@ -1,0 +1,35 @@
+//! Keeps Zarr's local store from growing an array that may have elements outside its shape.
+//!
+//! The Zarr store of a URL clears such elements before any growth. Other stores would show them, so the array's
+//! document changes only through [`FileSystem::replace_items`] meanwhile, and a copy of its directory fails.
+//! See `journal/bugs/zarr/zarr-local-growth.md`.
+
+use crate::error::{quote_name, reject_argument};
+use crate::format::MARKER_AKEYS;
+use crate::{FileSystem, Node, Result};
+
+/// The file that exists in such an array's directory. It has a size, because `tar` opens no empty file.
+pub(crate) const RESIZE_FLAG_NAME: &[u8] = b".unfinished-resize";
+const SHAPE_MARKER_AKEY: &[u8] = MARKER_AKEYS[1];
+const ARRAY_DOCUMENT_NAMES: [&[u8]; 2] = [b"zarr.json", b".zarray"];
+const REMEDY: &str = "its Zarr array has an unfinished append or resize, whose values a growth would show; \
+    wait for it, or open the array at its epochstore:// URL and call array.resize(array.shape)";
+
+impl FileSystem {
+    /// Fails if the existing file `name` must not be read or, for `is_write`, must not be changed.
+    pub async fn check_unfinished_resize(&self, directory: Node, name: &[u8], is_write: bool) -> Result<()> {
+        if name == RESIZE_FLAG_NAME {
+            return Err(reject_argument(format!("{} cannot be opened or copied: {REMEDY}", quote_name(name))));
+        }
+        if !is_write || !ARRAY_DOCUMENT_NAMES.contains(&name) {
+            return Ok(());
+        }
+        // A copy within the container has only the flag, and releases up to 0.5.0 stored only the marker.
+        let flag_key = directory.locate_name(RESIZE_FLAG_NAME).build_key(RESIZE_FLAG_NAME);
+        let values = self.read_values(&[flag_key, directory.build_marker_key(SHAPE_MARKER_AKEY)]).await?.value;
+        if values.iter().any(Option::is_some) {
+            return Err(reject_argument(format!("{} cannot be changed: {REMEDY}", quote_name(name))));
+        }
+        Ok(())
+    }
+}
