@@ -32,6 +32,7 @@ mod commit;
 mod coverage;
 mod data_type;
 mod definition;
+mod difference;
 mod fill_value;
 mod format;
 mod geometry;
@@ -60,6 +61,7 @@ pub use background::{
 pub use coverage::Coverage;
 pub use data_type::DataType;
 pub use definition::VariableDefinition;
+pub use difference::{Difference, DifferenceKind, ElementDifference};
 pub use epochstore_protocol::Compression;
 pub use geometry::{BoxList, Decomposition, Hyperslab, MemoryLayout};
 pub use read::PendingGet;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
-use epochstore_dataset::{CheckpointReader, CheckpointSelector, Run, VariableReader};
+use epochstore_dataset::{CheckpointReader, CheckpointSelector, Run, VariableDefinition, VariableReader};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::checkpoint_diff;
 use crate::context::Context;
 use crate::output::{format_bytes, format_list, format_unix_time, print_line, print_table};
 
@@ -24,6 +25,8 @@ pub enum Command {
     Describe(Choice),
     /// Fail if any element of a checkpoint was never written
     Coverage(Choice),
+    /// Name the variables and attributes in which two checkpoints differ, and fail if any does
+    Diff(checkpoint_diff::Arguments),
     /// Exempt a checkpoint from retention
     Pin(Choice),
     /// Subject a checkpoint to retention again
@@ -43,17 +46,17 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Choice {
     /// The run's container
-    container: String,
+    pub(super) container: String,
     /// The latest checkpoint of this step [default: the latest checkpoint]
     #[arg(long, allow_negative_numbers = true)]
-    step: Option<i64>,
+    pub(super) step: Option<i64>,
     /// The checkpoint with this id, as `list` shows it
     #[arg(long, conflicts_with = "step")]
-    id: Option<u64>,
+    pub(super) id: Option<u64>,
 }
 
 impl Choice {
-    fn get_selector(&self) -> CheckpointSelector {
+    pub(super) fn get_selector(&self) -> CheckpointSelector {
         self.step.map(CheckpointSelector::Step).or(self.id.map(CheckpointSelector::Id)).unwrap_or_default()
     }
 }
@@ -71,6 +74,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             checkpoint.close().await;
             result
         }
+        Command::Diff(arguments) => checkpoint_diff::run_command(context, arguments).await,
         Command::Pin(choice) | Command::Unpin(choice) => {
             let is_pinned = matches!(command, Command::Pin(_));
             Ok(open_run(&choice.container).await?.set_pinned(choice.get_selector(), is_pinned).await?)
@@ -158,12 +162,6 @@ async fn describe_checkpoint(checkpoint: &CheckpointReader) -> Result<()> {
 
 fn describe_variable(variable: &VariableReader, stored_bytes: Option<u64>) -> [String; 7] {
     let definition = variable.get_definition();
-    let dimensions =
-        definition.shape.iter().enumerate().map(|(index, length)| match definition.dimension_names.get(index) {
-            Some(name) => format!("{name}={length}"),
-            None => length.to_string(),
-        });
-    let fill = definition.fill_value.as_ref().map_or("-".to_owned(), |fill| definition.data_type.format_element(fill));
     let suffix = if definition.is_incremental { ", incremental" } else { "" };
     let setting = definition.compression.map_or(String::new(), |setting| format!(", compression {setting}"));
     let [stored, ratio] = format_stored_size(definition.compute_size_bytes(), stored_bytes);
@@ -171,12 +169,25 @@ fn describe_variable(variable: &VariableReader, stored_bytes: Option<u64>) -> [S
     [
         name,
         definition.data_type.to_string(),
-        format!("({})", format_list(dimensions)),
+        format_shape(definition),
         format_bytes(definition.compute_size_bytes()),
         stored,
         ratio,
-        fill + suffix + &setting,
+        format_fill_value(definition) + suffix + &setting,
     ]
+}
+
+pub(super) fn format_shape(definition: &VariableDefinition) -> String {
+    let dimensions =
+        definition.shape.iter().enumerate().map(|(index, length)| match definition.dimension_names.get(index) {
+            Some(name) => format!("{name}={length}"),
+            None => length.to_string(),
+        });
+    format!("({})", format_list(dimensions))
+}
+
+pub(super) fn format_fill_value(definition: &VariableDefinition) -> String {
+    definition.fill_value.as_ref().map_or("-".to_owned(), |fill| definition.data_type.format_element(fill))
 }
 
 async fn check_coverage(checkpoint: &CheckpointReader) -> Result<()> {

@@ -3,6 +3,7 @@
 pub mod array;
 pub mod check;
 pub mod checkpoint;
+mod checkpoint_diff;
 pub mod cluster;
 pub mod container;
 pub mod credential;
