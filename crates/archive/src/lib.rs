@@ -1,0 +1,31 @@
+//! Archives: directories of large, immutable, checksummed files of [`Record`]s, whose contents only the caller interprets.
+//!
+//! The caller divides its records among a fixed count of data files. Independent processes each write or read one
+//! [`Part`] of those, with no coordinator. A file gets its name only when it is durable, so a repetition skips the files
+//! that exist. Whoever finds them all writes the manifest, without which an archive is incomplete.
+//! `docs/internals/archive-format.md` describes the bytes.
+//!
+//! | module | job |
+//! |---|---|
+//! | `file` | the format of one file |
+//! | `directory` | the header, the data files and the manifest |
+//! | `part` | the count of files, and their division among processes |
+//! | `plan` | the division of records among files |
+//! | `pipeline` | moves records concurrently, within a memory bound |
+//! | `progress` | the transferred bytes and the remaining time |
+
+mod directory;
+mod file;
+mod part;
+mod pipeline;
+mod plan;
+mod progress;
+#[cfg(test)]
+mod tests;
+
+pub use directory::{Archive, ArchiveHeader, ArchiveId};
+pub use file::Record;
+pub use part::Part;
+pub use pipeline::{Pipeline, RecordStream};
+pub use plan::{Loads, Plan, PlanItem};
+pub use progress::Progress;

@@ -1,0 +1,204 @@
+//! Moves the records of several files at once, from loads or an archive to an archive or a consumer.
+
+use std::sync::Arc;
+
+use epochstore_protocol::{Error, Result};
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::{JoinError, JoinHandle, JoinSet};
+
+use crate::file::FileReader;
+use crate::{Progress, Record};
+
+/// Upper bound of the records in flight.
+const BUFFER_BYTES: usize = 128 << 20;
+/// A smaller record counts as this many bytes, which bounds the concurrent requests.
+const RECORD_BYTES_MIN: usize = 256 << 10;
+/// One file's sync then overlaps the others' transfers, and their copies use several cores.
+const CONCURRENT_FILE_COUNT: usize = 4;
+/// One blocking call reads or writes records of about this many bytes.
+const BATCH_BYTES: usize = 4 << 20;
+
+/// The memory bound and the progress of one transfer.
+#[derive(Clone)]
+pub struct Pipeline {
+    budget: Arc<Semaphore>,
+    progress: Arc<Progress>,
+}
+
+/// Produces one record.
+pub(crate) struct RecordLoad {
+    /// What the record and its load take.
+    pub(crate) memory_bytes: u64,
+    /// The record's share of the [`Progress`].
+    pub(crate) progress_bytes: u64,
+    /// It is spawned once its memory is available.
+    pub(crate) future: BoxFuture<'static, Result<Record>>,
+}
+
+/// The records of one file, in order. Dropping it cancels their loads.
+pub struct RecordStream {
+    receiver: mpsc::UnboundedReceiver<(PendingRecord, Receipt)>,
+    /// `None` once it has succeeded.
+    producer: Option<Task<()>>,
+}
+
+enum PendingRecord {
+    Ready(Record),
+    Loading(Task<Record>),
+}
+
+/// Holds a record's memory.
+pub(crate) struct Receipt {
+    _permit: OwnedSemaphorePermit,
+    progress: Arc<Progress>,
+    progress_bytes: u64,
+}
+
+/// A spawned task that is cancelled when this is dropped.
+struct Task<T>(JoinHandle<Result<T>>);
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+fn unwrap_task_result<T>(result: Result<Result<T>, JoinError>) -> Result<T> {
+    result.unwrap_or_else(|error| match error.try_into_panic() {
+        Ok(payload) => std::panic::resume_unwind(payload),
+        Err(error) => Err(Error::Io(format!("the runtime has stopped: {error}"))),
+    })
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    unwrap_task_result(tokio::task::spawn_blocking(call).await)
+}
+
+impl Receipt {
+    pub(crate) fn record_completion(self) {
+        self.progress.add_transferred_bytes(self.progress_bytes);
+    }
+}
+
+impl Pipeline {
+    /// Returns a pipeline that counts its finished records in `progress`.
+    pub fn new(progress: Arc<Progress>) -> Self {
+        Self { budget: Arc::new(Semaphore::new(BUFFER_BYTES)), progress }
+    }
+
+    /// Runs `transfer_file` for each of `files`, for a few at once, and stops at the first failure.
+    pub async fn transfer_files<F: Future<Output = Result<()>>>(
+        &self,
+        files: Vec<u32>,
+        transfer_file: impl FnMut(u32) -> F,
+    ) -> Result<()> {
+        stream::iter(files).map(transfer_file).buffer_unordered(CONCURRENT_FILE_COUNT).try_collect().await
+    }
+
+    /// Runs `loads` concurrently, and returns their records in order.
+    pub(crate) fn load_records(&self, loads: impl Iterator<Item = RecordLoad> + Send + 'static) -> RecordStream {
+        let (pipeline, (sender, receiver)) = (self.clone(), mpsc::unbounded_channel());
+        let producer = tokio::spawn(async move {
+            for RecordLoad { memory_bytes, progress_bytes, future } in loads {
+                let receipt = pipeline.reserve_memory(memory_bytes, progress_bytes).await;
+                // A dropped receiver also cancels this task.
+                let _ = sender.send((PendingRecord::Loading(Task(tokio::spawn(future))), receipt));
+            }
+            Ok(())
+        });
+        RecordStream { receiver, producer: Some(Task(producer)) }
+    }
+
+    pub(crate) fn read_records(&self, open: impl FnOnce() -> Result<FileReader> + Send + 'static) -> RecordStream {
+        let (pipeline, (sender, receiver)) = (self.clone(), mpsc::unbounded_channel());
+        let producer = tokio::spawn(async move {
+            let mut reader = run_blocking(open).await?;
+            loop {
+                let batch;
+                (reader, batch) = run_blocking(move || read_batch(&mut reader).map(|batch| (reader, batch))).await?;
+                if batch.is_empty() {
+                    return Ok(());
+                }
+                for (record, byte_count) in batch {
+                    let receipt = pipeline.reserve_memory(byte_count, byte_count).await;
+                    let _ = sender.send((PendingRecord::Ready(record), receipt));
+                }
+            }
+        });
+        RecordStream { receiver, producer: Some(Task(producer)) }
+    }
+
+    async fn reserve_memory(&self, memory_bytes: u64, progress_bytes: u64) -> Receipt {
+        let byte_count = (memory_bytes as usize).clamp(RECORD_BYTES_MIN, BUFFER_BYTES) as u32;
+        let permit = self.budget.clone().acquire_many_owned(byte_count).await.expect("the semaphore is never closed");
+        Receipt { _permit: permit, progress: self.progress.clone(), progress_bytes }
+    }
+}
+
+fn read_batch(reader: &mut FileReader) -> Result<Vec<(Record, u64)>> {
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    while batch_bytes < BATCH_BYTES
+        && let Some((record, byte_count)) = reader.read_record()?
+    {
+        batch_bytes += (byte_count as usize).max(RECORD_BYTES_MIN);
+        batch.push((record, byte_count));
+    }
+    Ok(batch)
+}
+
+impl RecordStream {
+    /// Spawns `consume` for each record. It succeeds only if all records have been produced and consumed.
+    pub async fn consume_records<F: Future<Output = Result<()>> + Send + 'static>(
+        mut self,
+        consume: impl Fn(Record) -> F,
+    ) -> Result<()> {
+        let (mut tasks, mut is_receiving) = (JoinSet::new(), true);
+        while is_receiving || !tasks.is_empty() {
+            tokio::select! {
+                Some(result) = tasks.join_next() => unwrap_task_result(result)?,
+                received = self.receiver.recv(), if is_receiving => match received {
+                    Some((record, receipt)) => {
+                        let future = consume(record.wait_for_record().await?);
+                        tasks.spawn(async move { future.await.map(|()| receipt.record_completion()) });
+                    }
+                    None => {
+                        self.check_producer().await?;
+                        is_receiving = false;
+                    }
+                },
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next records, or `None` if all have been produced.
+    pub(crate) async fn receive_batch(&mut self) -> Result<Option<Vec<(Record, Receipt)>>> {
+        let (mut batch, mut batch_bytes, mut received) = (Vec::new(), 0, self.receiver.recv().await);
+        while let Some((record, receipt)) = received {
+            let record = record.wait_for_record().await?;
+            batch_bytes += record.count_payload_bytes().max(RECORD_BYTES_MIN);
+            batch.push((record, receipt));
+            // The producer may be waiting for the memory of this batch.
+            received = if batch_bytes < BATCH_BYTES { self.receiver.try_recv().ok() } else { None };
+        }
+        if batch.is_empty() { self.check_producer().await.map(|()| None) } else { Ok(Some(batch)) }
+    }
+
+    async fn check_producer(&mut self) -> Result<()> {
+        match self.producer.take() {
+            Some(mut producer) => unwrap_task_result((&mut producer.0).await),
+            None => Ok(()),
+        }
+    }
+}
+
+impl PendingRecord {
+    async fn wait_for_record(self) -> Result<Record> {
+        match self {
+            Self::Ready(record) => Ok(record),
+            Self::Loading(mut task) => unwrap_task_result((&mut task.0).await),
+        }
+    }
+}
