@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochstore_protocol::{Result, encode};
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use sha2::{Digest, Sha256};
 
 use crate::part::choose_file_count;
@@ -47,8 +48,7 @@ impl PlanItem {
     /// Returns the item of a record that is in memory.
     pub fn from_record(record: Record) -> Self {
         let byte_count = Some((record.key.len() + record.count_payload_bytes()) as u64);
-        let build_loads =
-            move |_| Box::new(std::iter::once(Box::pin(std::future::ready(Ok(record.clone()))) as _)) as _;
+        let build_loads = move |_| -> Loads { Box::new(std::iter::once(ready(Ok(record.clone())).boxed())) };
         Self { record_count: 1, byte_count, memory_bytes: 0, build_loads: Box::new(build_loads) }
     }
 
