@@ -9,7 +9,10 @@ from collections.abc import Iterator
 
 from audit.clients import ClientProcesses
 from audit.history import CallLog
-from audit.servers import PARTITION_KINDS, LocalServers
+from audit.servers import LocalServers
+from harness.data_directories import corrupt_disk, restore_disk
+from harness.packet_filters import PARTITION_KINDS, drop_packets, list_loss_matches, partition_servers
+from harness.process_faults import throttle_server
 
 CLIENT_FAULTS = ("kill-client", "pause-client", "kill-job", "pause-job", "replace-job")
 DISK_FAULTS = ("empty-disk", "old-disk", "corrupt-disk")
@@ -40,7 +43,7 @@ _FLAP_COUNT = 6
 def _disconnect_servers(
     servers: LocalServers, kind: str, indexes: list[int]
 ) -> contextlib.AbstractContextManager[None]:
-    return servers.pause_servers(indexes) if kind == "pause" else servers.partition_servers(kind, indexes)
+    return servers.pause_servers(indexes) if kind == "pause" else partition_servers(servers, kind, indexes)
 
 
 class FaultInjector:
@@ -62,6 +65,7 @@ class FaultInjector:
                 self._inject_client_fault(name)
             return
         assert self._servers is not None, f"fault {name} needs a local pool"
+        assert self._servers.has_group_ids or name not in NETWORK_FAULTS, f"fault {name} needs a network namespace"
         first_index = self._generator.randrange(self._servers.count)
         # Neighbours share the most groups.
         indexes = [(first_index + step) % self._servers.count for step in range(self._servers.count)]
@@ -151,7 +155,7 @@ class FaultInjector:
                 servers.start_servers(indexes[2:])
                 servers.wait_for_recovery()
             for index in pair:
-                servers.erase_disk(index)
+                servers.empty_disk(index)
             servers.start_servers(pair)
         elif name == "kill-many":
             killed_indexes = indexes[: self._generator.randint(3, max(3, servers.count // 2))]
@@ -171,9 +175,9 @@ class FaultInjector:
         """A slow server is no failure, so `pair` loses its disks during or after the move of that server's roles."""
         condition: contextlib.AbstractContextManager[None]
         if name == "slow-process":
-            condition = servers.throttle_server(slow_index)
+            condition = throttle_server(servers, slow_index)
         elif name == "lossy-link":
-            condition = servers.lose_packets(slow_index, _LOSS_PERCENT)
+            condition = drop_packets(list_loss_matches(servers.get_port(slow_index), _LOSS_PERCENT))
         else:
             rates = dict.fromkeys(range(servers.count), _LINK_MBIT_RATE)
             condition = servers.limit_links(rates | {slow_index: _SLOW_LINK_MBIT_RATE})
@@ -190,9 +194,9 @@ class FaultInjector:
             servers.kill_servers([index])
             time.sleep(delay)
         for index in pair:
-            servers.restore_disk(index)
+            restore_disk(servers, index)
             if self._generator.random() < 0.5:
-                servers.erase_disk(index)
+                servers.empty_disk(index)
         servers.start_servers(pair)
 
     def _restart_pair(self, servers: LocalServers, name: str, pair: list[int], seconds: float) -> None:
@@ -203,11 +207,11 @@ class FaultInjector:
         servers.kill_servers(pair)
         for index in pair:
             if name == "old-disk":
-                servers.restore_disk(index)
+                restore_disk(servers, index)
             elif name == "empty-disk":
-                servers.erase_disk(index)
+                servers.empty_disk(index)
             elif name == "corrupt-disk":
-                servers.corrupt_disk(index, random.Random(self._generator.random()))
+                corrupt_disk(servers, index, random.Random(self._generator.random()))
         time.sleep(seconds)
         servers.start_servers(pair)
         if name == "corrupt-disk":

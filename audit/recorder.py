@@ -16,7 +16,7 @@ from audit.faults import NETWORK_FAULTS, FaultInjector
 from audit.filler import verify_filler, write_filler
 from audit.history import CallLog, load_calls, select_calls
 from audit.object_client import COLD_ARRAY_NAME, HOT_ARRAY_NAMES
-from audit.servers import LocalServers, get_status, run_command, wait_for_recovery
+from audit.servers import LocalServers, wait_for_recovery
 from audit.workload import (
     COMPRESSIBLE_FILE_NAME,
     GUEST_POOL_FILE_NAME,
@@ -26,6 +26,7 @@ from audit.workload import (
     STOP_FILE_NAME,
     Client,
 )
+from harness.pool import LocalPool, PoolDirectory
 
 _CLIENT_COUNTS = {
     "objects": 3,
@@ -72,16 +73,17 @@ def record_history(settings: Settings) -> None:
     ):
         if pool_path is None:
             has_partitions = not set(settings.faults).isdisjoint(NETWORK_FAULTS)
-            directory = settings.directory / "pool"
             flags = ["--groups", settings.server_count] * settings.has_large_index
-            servers = LocalServers(log, settings.binary, directory, settings.server_count, has_partitions, *flags)
+            local_pool = LocalPool(settings.directory / "pool", settings.server_count, settings.binary)
+            servers = LocalServers(log, local_pool, has_partitions, *flags)
             stack.callback(servers.close)
             servers.start_servers(range(servers.count))
             servers.wait_for_recovery()
             pool_path = servers.pool_path
-        container_prefix = _create_containers(settings, pool_path)
+        pool = PoolDirectory(pool_path.parent, settings.binary, pool_path)
+        container_prefix = _create_containers(settings, pool)
         own_client = Client(settings.directory, pool_path, container_prefix, settings.seed, log)
-        filled_group_count = get_status(settings.binary, pool_path)["group_count"] if settings.has_large_index else 0
+        filled_group_count = pool.get_status()["group_count"] if settings.has_large_index else 0
         write_filler(own_client, filled_group_count)
         clients = ClientProcesses(log, settings.directory, pool_path, container_prefix, settings.seed)
         stack.callback(clients.close)
@@ -92,18 +94,18 @@ def record_history(settings: Settings) -> None:
         (settings.directory / STOP_FILE_NAME).touch()
         for name in clients.list_running():
             clients.wait_for_exit(name)
-        wait_for_recovery(log, settings.binary, pool_path)
+        wait_for_recovery(log, pool)
         for role in ("objects", "rollback_objects", "files", "shared_files", "checkpoints"):
             clients.wait_for_exit(clients.start_client(f"final_{role}"))
         verify_filler(own_client, filled_group_count)
 
 
-def _create_containers(settings: Settings, pool_path: Path) -> str:
+def _create_containers(settings: Settings, pool_directory: PoolDirectory) -> str:
     """Return the prefix of their names."""
-    pool, prefix = epochstore.connect(pool_path), f"audit-{uuid.uuid4().hex[:8]}"
+    pool, prefix = epochstore.connect(pool_directory.pool_path), f"audit-{uuid.uuid4().hex[:8]}"
     flags = ["--history-window", HISTORY_WINDOW_SECONDS, *settings.container_flags]
     for suffix in ("objects", "rollback", "files", "checkpoints"):
-        run_command(settings.binary, "--pool", pool_path, "container", "create", f"{prefix}-{suffix}", *flags)
+        pool_directory.run_command("container", "create", f"{prefix}-{suffix}", *flags)
     for suffix, name in itertools.product(("objects", "rollback"), (*HOT_ARRAY_NAMES, COLD_ARRAY_NAME)):
         pool.container(f"{prefix}-{suffix}").open_array(name, create=True)
     run = pool.container(f"{prefix}-checkpoints")
@@ -111,7 +113,7 @@ def _create_containers(settings: Settings, pool_path: Path) -> str:
     run.create_snapshot(INITIAL_SNAPSHOT)
     run.set_retention(KEEP_COUNT)
     flags = ["--container", run.name, "--read-only", "--output", settings.directory / GUEST_POOL_FILE_NAME]
-    run_command(settings.binary, "--pool", pool_path, "credential", "create", *flags)
+    pool_directory.run_command("credential", "create", *flags)
     return prefix
 
 

@@ -2,12 +2,10 @@
 
 import contextlib
 import pickle
-import shlex
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from support import query_pkg_config, run_process
+from harness.compilers import compile_program, get_link_flags
 
 # Below the 5 s for which a commit waits for a worker (PY6).
 COMMIT_DELAY_SECONDS_MAX = 2
@@ -48,10 +46,4 @@ def start_delayed_commit(checkpoint):
 
 def compile_c_program(source):
     """Compile `source` against the C library, and return the path of the executable."""
-    Path("main.c").write_text(source)
-    flags = [
-        *shlex.split(query_pkg_config("--cflags", "--libs")),
-        f"-Wl,-rpath,{query_pkg_config('--variable=libdir')}",
-    ]
-    run_process("cc", "-o", "main", "main.c", *flags, check=True)
-    return Path("main").absolute()
+    return compile_program("cc", "main.c", source, *get_link_flags())

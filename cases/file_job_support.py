@@ -6,11 +6,11 @@
 import contextlib
 import errno
 import os
-import subprocess
 import sys
 from pathlib import Path
 
-from support import MIB, assert_true, query_pkg_config, run_process, wait_until
+from harness.mounts import Mount, start_mount
+from support import MIB, assert_true, query_pkg_config, run_process
 
 MPI_ENVIRONMENT = {
     "OMPI_ALLOW_RUN_AS_ROOT": "1",
@@ -24,16 +24,8 @@ MPI_ENVIRONMENT = {
 def mount_container(pool, directory_name, *arguments):
     """Yield the directory at which the container `run` is mounted."""
     pool.open_run()
-    directory = Path(directory_name).absolute()
-    directory.mkdir()
-    process = subprocess.Popen(["epochstore", "mount", "run", directory, *arguments])
-    try:
-        assert_true(wait_until(directory.is_mount, timeout_seconds=30), f"unexpected failure of mount {directory_name}")
-        yield directory
-    finally:
-        process.kill()
-        process.wait()
-        run_process("fusermount3", "-u", "-z", directory)
+    with start_mount("run", directory_name, *arguments, stop_mount=Mount.kill_and_detach) as mount:
+        yield mount.path
 
 
 def fill_pool(path):

@@ -6,41 +6,22 @@ import multiprocessing
 import os
 import re
 import struct
-import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
+from harness.mounts import Mount, start_mount
 from support import assert_true, query_pkg_config, run_process, wait_until
 
 PROCESSES = multiprocessing.get_context("fork")
 FILE_WRITE, FILE_CREATE = 1, 2
 
 
-class Mount:
-    def __init__(self, path, process):
-        self.path, self.process = path, process
-
-    def __truediv__(self, name):
-        return self.path / name
-
-
 @contextlib.contextmanager
 def mount_container(pool, directory_name, *arguments):
     """Yield a mount of the container `run`, which is created on first use."""
     pool.run_command("container", "create", "run", check=False)
-    directory = Path(directory_name).absolute()
-    directory.mkdir()
-    process = subprocess.Popen(["epochstore", "mount", "run", directory, *arguments])
-    try:
-        assert_true(wait_until(directory.is_mount, timeout_seconds=30), f"unexpected failure of mount {directory_name}")
-        yield Mount(directory, process)
-    finally:
-        process.terminate()
-        try:
-            process.wait(10)
-        except subprocess.TimeoutExpired:
-            process.kill()
-        run_process("fusermount3", "-u", "-z", directory)
+    with start_mount("run", directory_name, *arguments, stop_mount=Mount.terminate_and_detach) as mount:
+        yield mount
 
 
 @contextlib.contextmanager

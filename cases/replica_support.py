@@ -1,47 +1,10 @@
 """Helpers for the cases on index replicas and voters."""
 
 import contextlib
-import os
-import re
-import shutil
-import signal
 import subprocess
 import time
 
-from support import assert_true, choose_free_ports, run_process, wait_until
-
-
-def save_disk(pool, index):
-    """Copy the data directory of an idle server, as a volume snapshot would."""
-    directory = pool.directory / f"server-{index}"
-    run_process("cp", "-a", "--sparse=always", directory / "data", directory / "old-data", check=True)
-
-
-def restore_disk(pool, index):
-    """Give a stopped server the data directory that `save_disk` copied."""
-    directory = pool.directory / f"server-{index}"
-    shutil.rmtree(directory / "data")
-    (directory / "old-data").rename(directory / "data")
-
-
-def start_server(pool, index):
-    """Start one server of a local cluster without waiting for the pool. `cluster stop` stops it."""
-    directory = pool.directory / f"server-{index}"
-    with open(directory / "log", "a") as log_file:
-        process = pool.spawn_server(f"server-{index}/server.toml", stdout=subprocess.DEVNULL, stderr=log_file)
-    (directory / "pid").write_text(f"{process.pid}\n")
-    return process
-
-
-def kill_servers(pool, indexes):
-    """Kill servers as a power loss does. All are paused first, so that none reacts to the exit of another."""
-    pids = [pool.get_server_pid(index) for index in indexes]
-    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in pids:
-            os.kill(pid, signal_number)
-    assert_true(wait_until(lambda: not any(map(pool.is_server_running, indexes)), 10), "a killed server still runs")
-    # The command line is empty before the process has released its directory lock and its port.
-    time.sleep(1)
+from support import assert_true, run_process, wait_until
 
 
 def assert_container_never_missing(name, duration_seconds):
@@ -82,22 +45,3 @@ def assert_full_width_after_return(pool):
     )
     assert_true(is_restored, description)
     return description
-
-
-def format_racked_pool(pool, racks, initial_count):
-    """Configure a server for each entry of `racks`, and format a pool of the first `initial_count`.
-
-    Returns the `HOST:PORT@RACK` names of all, and the started processes.
-    """
-    ports = choose_free_ports(len(racks))
-    names = [f"127.0.0.1:{port}@rack-{rack}" for port, rack in zip(ports, racks)]
-    pool.run_command("pool", "create", "--output", pool.directory, "--data-dir", "data", *names[:initial_count])
-    template = (pool.directory / "server-0.toml").read_text()
-    for index, port in enumerate(ports):
-        text = re.sub(r"(?m)^directories = .*$", f'directories = ["data-{index}"]', template)
-        (pool.directory / f"server-{index}.toml").write_text(text.replace(f":{ports[0]}", f":{port}"))
-    servers = [pool.spawn_server(f"server-{index}.toml") for index in range(initial_count)]
-    time.sleep(1)
-    pool.run_command("pool", "format")
-    pool.run_command("wait", "--all-up", "--timeout", 60)
-    return names, servers

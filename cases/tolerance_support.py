@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     MIB,
     CaseFailure,

@@ -2,7 +2,7 @@
 
 With the command and the Python package of a release, this writes a missing fixture of its disk format:
 
-    CASE_DIRECTORY=$(mktemp -d) unshare --net sh -c 'ip link set lo up && python "$PWD/cases/upgrade_support.py" SCENARIO'
+    PYTHONPATH=$PWD CASE_DIRECTORY=$(mktemp -d) unshare --net sh -c 'ip link set lo up && python "$PWD/cases/upgrade_support.py" SCENARIO'
 """
 
 import json
@@ -13,8 +13,8 @@ import time
 from pathlib import Path
 
 import epochstore
+from harness.process_faults import kill_servers
 from load_support import JOB_WORKLOAD_TYPES, WORKLOAD_TYPES, LoadProcess, Values, continue_jobs, verify_loads
-from replica_support import kill_servers
 from support import LocalPool, assert_true, capture_refusal, run_case, run_process
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[1] / "crates/cli/tests/fixtures"

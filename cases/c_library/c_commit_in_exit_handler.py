@@ -10,7 +10,8 @@ runtime panics once exit() has destroyed the thread-local variables, and returns
 
 import os
 
-from mpi_support import compile_program, get_link_flags, read_pool_file
+from harness.compilers import compile_program, get_link_flags
+from mpi_support import read_pool_file
 from support import IS_CONTROL, assert_true, list_complete_steps, run_case, run_process
 
 SOURCE = r"""

@@ -3,7 +3,7 @@
 The interrupted call waits for a pool that does not answer. Promise: CF1. Kind: a reentrant call.
 """
 
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import LocalPool, assert_equal, assert_true, run_case, run_process
 
 SOURCE = r"""

@@ -4,7 +4,8 @@ A program writes a file, and exits in the callback of a listing. No signal is in
 instead. Promise: FS1, and programs of the previous release keep working. Kind: plain use.
 """
 
-from mpi_support import compile_program, get_link_flags, read_pool_file
+from harness.compilers import compile_program, get_link_flags
+from mpi_support import read_pool_file
 from support import IS_CONTROL, assert_equal, run_case, run_process
 
 PROGRAM = r"""

@@ -6,7 +6,7 @@ Promises: the main job. Kind: a query per writer whose reply grows with the writ
 CASE_CONTROL=1 sets equal attributes.
 """
 
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 SOURCE = r"""

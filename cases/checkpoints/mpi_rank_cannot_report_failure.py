@@ -6,7 +6,7 @@ Fault: rank 1 has a read-only credential. The job waits without a timeout, or on
 from pathlib import Path
 
 from file_job_support import run_mpi
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import assert_equal, assert_true, list_complete_steps, query_pkg_config, run_case
 
 SOURCE = r"""

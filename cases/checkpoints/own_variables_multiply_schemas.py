@@ -4,7 +4,7 @@ Each writer then has its own list of all variables, which the commit loads and s
 Promises: the main job. CASE_CONTROL=1 gives the writers' own variables one name.
 """
 
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 SOURCE = r"""

@@ -8,7 +8,7 @@ import re
 import time
 from datetime import datetime
 
-from network_support import NetworkServers
+from harness.servers import NetworkServers
 from support import IS_CONTROL, assert_true, build_mock_environment, run_case, write_checkpoint
 
 OFFSET_SECONDS = 0 if IS_CONTROL else 365 * 86400

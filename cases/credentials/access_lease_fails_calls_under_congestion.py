@@ -6,7 +6,8 @@ All traffic shares one queue that drops its tail. Kind: two failed servers. In t
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from network_support import enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import set_packet_rules
 from support import (
     IS_CONTROL,
     MIB,

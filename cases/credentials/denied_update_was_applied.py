@@ -9,7 +9,8 @@ import sys
 import time
 import tomllib
 
-from network_support import CLIENT_GROUP_ID, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
 from support import IS_CONTROL, assert_true, run_case, wait_until
 
 CLIENT_SOURCE = """

@@ -8,13 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
 from access_support import create_team, open_team_container
-from network_support import (
-    CLIENT_GROUP_ID,
-    FIRST_SERVER_GROUP_ID,
-    NetworkServers,
-    enter_network_namespace,
-    set_packet_rules,
-)
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
+from harness.servers import FIRST_SERVER_GROUP_ID, NetworkServers
 from support import IS_CONTROL, MIB, LocalPool, assert_true, make_values, retry_call, run_case, write_checkpoint
 
 BYTE_COUNT, READ_COUNT = 32 * MIB, 64

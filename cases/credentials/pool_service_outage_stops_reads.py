@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
-from replica_support import kill_servers
+from harness.process_faults import kill_servers
 from support import IS_CONTROL, LocalPool, assert_equal, assert_true, retry_call, run_case
 
 OBJECT_COUNT = 64

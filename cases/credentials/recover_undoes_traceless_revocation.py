@@ -7,8 +7,9 @@ Promises: SE5, OP14. Kind: more than two failures, which the command exists for.
 
 import shutil
 
+from harness.data_directories import restore_disk, save_disk
+from harness.servers import start_server
 from recovery_support import run_recovery
-from replica_support import restore_disk, save_disk, start_server
 from support import IS_CONTROL, LocalPool, assert_true, describe_process, run_case, wait_until
 
 

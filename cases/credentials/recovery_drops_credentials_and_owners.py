@@ -9,7 +9,8 @@ import shutil
 import signal
 import time
 
-from replica_support import restore_disk, save_disk, start_server
+from harness.data_directories import restore_disk, save_disk
+from harness.servers import start_server
 from support import IS_CONTROL, assert_true, describe_process, run_case, wait_until
 
 

@@ -7,7 +7,7 @@ Promises: SE2, SE5. Kind: plain use.
 import shutil
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, is_command_refusal, run_case
 
 

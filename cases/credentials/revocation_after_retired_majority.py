@@ -6,7 +6,7 @@
 import signal
 
 from access_support import create_team
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import LocalPool, run_case
 
 

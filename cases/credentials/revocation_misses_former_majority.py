@@ -9,7 +9,9 @@ import subprocess
 
 from partitioned_group_serves_revoked_credential import partition_pool
 
-from network_support import CLIENT_GROUP_ID, NetworkServers, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
+from harness.servers import NetworkServers
 from support import (
     IS_CONTROL,
     LocalPool,

@@ -4,7 +4,7 @@ import signal
 
 import epochstore
 from access_support import create_team, open_team_container
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import LocalPool, assert_true, capture_refusal, run_case
 
 

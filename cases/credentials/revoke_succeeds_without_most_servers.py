@@ -5,7 +5,8 @@ Its repetition succeeds once they are connected. Kind: one network partition. In
 
 from partitioned_group_serves_revoked_credential import partition_pool
 
-from network_support import CLIENT_GROUP_ID, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
 from support import IS_CONTROL, LocalPool, assert_equal, assert_true, describe_process, run_case
 
 

@@ -7,9 +7,10 @@ Promises: FM1. Kind: names that differ by network. With CASE_CONTROL=1 a server'
 import subprocess
 from pathlib import Path
 
-from environment_support import FIRST_PORT, compile_rank, replace_system_file
-from network_support import CLIENT_GROUP_ID, set_packet_rules
-from storage_support import enter_mount_namespace
+from environment_support import compile_rank
+from harness.host_names import FIRST_PORT, replace_system_file
+from harness.namespaces import enter_mount_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
 from support import IS_CONTROL, LocalPool, assert_true, run_case, run_process
 
 SERVER_NETWORK, CLIENT_NETWORK = "192.0.2", "198.51.100"

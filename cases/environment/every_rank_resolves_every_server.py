@@ -7,9 +7,10 @@ Promises: the main job. Kind: work of ranks times servers on a site's name servi
 
 import os
 
-from environment_support import compile_rank, set_host_addresses, start_named_servers
-from mpi_support import compile_program
-from storage_support import enter_mount_namespace
+from environment_support import compile_rank
+from harness.compilers import compile_program
+from harness.host_names import set_host_addresses, start_named_servers
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 LOOKUP_COUNT_MAX = 8

@@ -4,9 +4,9 @@ Promises: the installation in docs/operations/operations.md. Kind: an unchecked 
 CASE_CONTROL=1 drops nothing.
 """
 
-from environment_support import FIRST_PORT, set_host_addresses, start_named_servers
-from network_support import set_packet_rules
-from storage_support import enter_mount_namespace
+from harness.host_names import FIRST_PORT, set_host_addresses, start_named_servers
+from harness.namespaces import enter_mount_namespace
+from harness.packet_filters import set_packet_rules
 from support import IS_CONTROL, LocalPool, assert_true, describe_process, run_case, run_process
 
 

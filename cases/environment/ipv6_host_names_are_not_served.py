@@ -7,8 +7,8 @@ CASE_CONTROL=1 uses an IPv4 address.
 
 import subprocess
 
-from environment_support import set_host_addresses, start_named_servers
-from storage_support import enter_mount_namespace
+from harness.host_names import set_host_addresses, start_named_servers
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, CaseFailure, run_case, run_process, write_checkpoint
 
 

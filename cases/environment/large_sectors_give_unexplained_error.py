@@ -7,8 +7,8 @@ CASE_CONTROL=1 uses logical blocks of 4 KiB under the same file system.
 
 import re
 
-from environment_support import mount_new_file_system
-from storage_support import enter_mount_namespace
+from harness.block_devices import mount_new_file_system
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, assert_true, describe_process, run_case, verify_checkpoint, write_checkpoint
 
 

@@ -6,7 +6,7 @@ approaches only after it has opened its run. Promises: CF1. Kind: buffer bounds 
 
 import os
 
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import LocalPool, assert_incompressible, assert_true, describe_process, run_case, run_process
 
 SOURCE = r"""

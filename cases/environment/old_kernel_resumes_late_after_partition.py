@@ -10,8 +10,8 @@ import subprocess
 import sys
 import time
 
-from mpi_support import compile_program
-from network_support import CLIENT_GROUP_ID
+from harness.compilers import compile_program
+from harness.packet_filters import CLIENT_GROUP_ID
 from support import IS_CONTROL, assert_equal, assert_true, run_case, run_process
 
 MOCK_SOURCE = r"""

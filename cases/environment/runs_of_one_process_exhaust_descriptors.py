@@ -7,7 +7,7 @@ Kind: connections per handle instead of per process. CASE_CONTROL=1 opens one ru
 
 import os
 
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import IS_CONTROL, assert_incompressible, assert_true, describe_process, run_case, run_process
 
 SOURCE = r"""

@@ -4,9 +4,10 @@ The dialer tries a name's addresses one after another, and each new attempt star
 Promises: FM1. Kind: one unreachable address of a multihomed or dual-stack server. CASE_CONTROL=1 drops nothing.
 """
 
-from environment_support import compile_rank, set_host_addresses, start_named_servers
-from network_support import CLIENT_GROUP_ID, set_packet_rules
-from storage_support import enter_mount_namespace
+from environment_support import compile_rank
+from harness.host_names import set_host_addresses, start_named_servers
+from harness.namespaces import enter_mount_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
 from support import IS_CONTROL, assert_true, describe_process, run_case, run_process
 
 ADDRESSES = ("2001:db8::1", "192.0.2.1")

@@ -15,7 +15,7 @@ from pathlib import Path
 import fsspec
 
 from file_job_support import MPI_ENVIRONMENT, run_mpi_python
-from mpi_support import compile_program
+from harness.compilers import compile_program
 from support import IS_CONTROL, assert_true, query_pkg_config, run_case
 
 RANK_COUNT, SUSPENSION_SECONDS = 4, 35

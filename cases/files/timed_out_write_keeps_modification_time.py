@@ -8,7 +8,7 @@ import contextlib
 
 import epochstore
 from epochstore.files import FileSystem
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, MIB, LocalPool, assert_true, run_case, wait_until
 
 

@@ -3,7 +3,8 @@
 The control associates the pointer with a plain array. Promise: CF12. Kind: plain use.
 """
 
-from mpi_support import compile_program, find_gfortran, get_link_flags
+from harness.compilers import compile_program, get_link_flags
+from mpi_support import find_gfortran
 from support import IS_CONTROL, assert_equal, compile_fortran_module, run_case, run_process
 
 PROGRAM = """

@@ -6,7 +6,8 @@ It needs gfortran 15. The control declares the argument `contiguous`. Promise: C
 
 import resource
 
-from mpi_support import compile_program, find_gfortran, get_link_flags
+from harness.compilers import compile_program, get_link_flags
+from mpi_support import find_gfortran
 from support import IS_CONTROL, MIB, assert_equal, assert_true, compile_fortran_module, run_case, run_process
 
 PROGRAM = """

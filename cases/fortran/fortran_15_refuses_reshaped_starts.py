@@ -5,7 +5,8 @@ before each put, which determines the uninitialized `span` of `starts`.
 Promise: CF12. Kind: plain use. The control allocates `starts` before the assignment.
 """
 
-from mpi_support import compile_program, find_gfortran, get_link_flags
+from harness.compilers import compile_program, get_link_flags
+from mpi_support import find_gfortran
 from support import IS_CONTROL, assert_equal, compile_fortran_module, run_case, run_process
 
 PROGRAM = """

@@ -5,7 +5,8 @@ If one does not, the module is its cause. Kind: a comparison, without a pool.
 
 from fortran_pointer_to_assigned_array import SOURCE as POINTER_SOURCE
 
-from mpi_support import compile_program, find_gfortran
+from harness.compilers import compile_program
+from mpi_support import find_gfortran
 from support import LocalPool, assert_equal, run_case, run_process
 
 # Each program prints whether its subroutine has received the elements of the actual argument.

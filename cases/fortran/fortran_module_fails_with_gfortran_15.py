@@ -8,7 +8,8 @@ procedures with another interface, which violates the aliasing rules, so the opt
 
 from pathlib import Path
 
-from mpi_support import compile_program, find_gfortran, get_link_flags
+from harness.compilers import compile_program, get_link_flags
+from mpi_support import find_gfortran
 from support import IS_CONTROL, assert_true, describe_process, query_pkg_config, run_case, run_process
 
 SOURCE = """

@@ -6,7 +6,8 @@ Promises: CK1, CF12. Kind: plain use. The module takes the byte stride from the 
 assignment leaves uninitialized, so the checkpoint commits with copies of the first element, or with other memory.
 """
 
-from mpi_support import compile_program, find_gfortran, get_link_flags
+from harness.compilers import compile_program, get_link_flags
+from mpi_support import find_gfortran
 from support import IS_CONTROL, assert_true, compile_fortran_module, run_case, run_process
 
 SOURCE = """

@@ -8,7 +8,9 @@ Promises: FM12, OP16, OP17. Kind: one corrupt disk, and a partition of that serv
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from network_support import FIRST_SERVER_GROUP_ID, NetworkServers, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import set_packet_rules
+from harness.servers import FIRST_SERVER_GROUP_ID, NetworkServers
 from support import IS_CONTROL, MIB, assert_true, make_values, run_case
 
 BLOCK_BYTES = 3 << 18

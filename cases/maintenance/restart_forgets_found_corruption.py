@@ -11,7 +11,10 @@ import contextlib
 import os
 import signal
 
-from storage_support import FaultyDisk, enter_mount_namespace, move_target, run_wait
+from harness.block_devices import FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from storage_support import run_wait
 from support import IS_CONTROL, MIB, assert_true, run_case, wait_until, write_checkpoint
 
 CORRUPT_SERVER = 0

@@ -8,7 +8,7 @@ Promises: OP4 (K46; docs/operations/operations.md has the caveat). Kind: one cra
 import signal
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case, write_checkpoint
 
 ROUND_COUNT = 6

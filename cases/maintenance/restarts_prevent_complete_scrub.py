@@ -7,7 +7,7 @@ Promises: OP15, FM12 (K28). Kind: one corrupt disk, and periodic restarts.
 
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, make_values, run_case
 
 INTERVAL_SECONDS = 20

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from files_support import mount_container
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import LocalPool, assert_equal, assert_true, run_case, wait_until
 
 CHANGES = {

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from files_support import PROCESSES, mount_container, open_abort_files
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, MIB, LocalPool, assert_true, run_case, wait_until
 
 SOURCE_BYTES = 256 * MIB

@@ -11,7 +11,7 @@ import threading
 import time
 
 from files_support import mount_container
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, assert_true, run_case
 
 FILE_COUNT, ROUND_COUNT, EXPLICIT_TIME = 32, 4, 1_000_000_000

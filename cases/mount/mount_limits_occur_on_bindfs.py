@@ -17,7 +17,7 @@ import mount_local_locks_ignore_other_hosts
 import mount_position_after_append
 from mount_unidentified_transfers_are_wrong import has_misplaced_write, has_torn_read
 
-from files_support import Mount
+from harness.mounts import Mount
 from support import MIB, CaseFailure, LocalPool, assert_true, capture_refusal, run_case, run_process, wait_until
 
 EXPECTED_FAILURES = {

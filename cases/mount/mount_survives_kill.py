@@ -11,7 +11,7 @@ import sys
 import time
 
 from files_support import PROCESSES, mount_container, open_abort_files
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, MIB, assert_true, run_case, wait_until
 
 

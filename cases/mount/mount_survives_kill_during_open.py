@@ -11,7 +11,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from files_support import Mount, mount_container, open_abort_files
+from files_support import mount_container, open_abort_files
+from harness.mounts import Mount
 from support import IS_CONTROL, LocalPool, assert_true, run_case, wait_until
 
 ROUND_COUNT, FILE_COUNT, THREAD_COUNT = 10, 128, 32

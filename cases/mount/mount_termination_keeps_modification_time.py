@@ -10,7 +10,8 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from files_support import Mount, mount_container
+from files_support import mount_container
+from harness.mounts import Mount
 from support import IS_CONTROL, LocalPool, assert_equal, assert_true, run_case
 
 ROUND_COUNT, FILE_COUNT, SIGNAL_INDEX = 3, 48, 16

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from files_support import mount_container
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, LocalPool, assert_true, run_case, wait_until
 
 

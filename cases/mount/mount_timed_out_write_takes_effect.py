@@ -7,7 +7,7 @@ Kind: an outage; the commit is already in the leader's socket, and no message ca
 import time
 
 from files_support import mount_container
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, assert_equal, capture_refusal, run_case
 
 

@@ -8,7 +8,7 @@ not applied the same commit yet, so it takes the directory for removed and retur
 """
 
 from file_job_support import run_mpi
-from mpi_support import compile_program
+from harness.compilers import compile_program
 from support import IS_CONTROL, assert_true, run_case
 
 RANK_COUNT = 4

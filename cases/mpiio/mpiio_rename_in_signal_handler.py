@@ -10,7 +10,8 @@ runtime, that the interrupted call holds.
 from pathlib import Path
 
 from file_job_support import mount_container, run_mpi
-from mpi_support import compile_program, read_pool_file
+from harness.compilers import compile_program
+from mpi_support import read_pool_file
 from support import IS_CONTROL, assert_equal, assert_true, run_case
 
 SOURCE = r"""

@@ -6,7 +6,8 @@ arrives outside the read. Promise: IO4. Kind: a signal, as before a batch system
 """
 
 from file_job_support import mount_container, run_mpi
-from mpi_support import compile_program, read_pool_file
+from harness.compilers import compile_program
+from mpi_support import read_pool_file
 from support import IS_CONTROL, MIB, assert_equal, run_case
 
 PROGRAM = r"""

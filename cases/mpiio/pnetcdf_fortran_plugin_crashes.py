@@ -9,7 +9,7 @@ import shlex
 import sys
 
 from file_job_support import mount_container, run_mpi
-from mpi_support import compile_program
+from harness.compilers import compile_program
 from support import IS_CONTROL, assert_equal, run_case, run_process
 
 MODEL = """

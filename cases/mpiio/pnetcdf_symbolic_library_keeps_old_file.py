@@ -11,7 +11,8 @@ import struct
 from pathlib import Path
 
 from file_job_support import run_mpi
-from mpi_support import compile_program, read_pool_file
+from harness.compilers import compile_program
+from mpi_support import read_pool_file
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 DT_FLAGS, DF_SYMBOLIC, DF_BIND_NOW = 30, 2, 8

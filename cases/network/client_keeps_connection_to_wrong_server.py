@@ -5,8 +5,8 @@ again within 100 s, which is above the 60 s of the resolver's cache. In the cont
 Promises: OP5, FM8, OB12. Kind: a full stop, after which DHCP or a container runtime assigns the addresses in another order.
 """
 
-from network_support import NamedServers, enter_network_namespace
-from storage_support import enter_mount_namespace
+from harness.host_names import NamedServers
+from harness.namespaces import enter_mount_namespace, enter_network_namespace
 from support import IS_CONTROL, MIB, retry_call, run_case, verify_checkpoint, write_checkpoint
 
 

@@ -8,7 +8,9 @@ import signal
 import subprocess
 import sys
 
-from network_support import CLIENT_GROUP_ID, NetworkServers, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
+from harness.servers import NetworkServers
 from support import IS_CONTROL, assert_true, run_case
 
 CLIENT_SOURCE = """

@@ -5,7 +5,9 @@ Promises: FM1, FM6 (K24; docs/use/guarantees.md lists it as outside the model). 
 The control drops everybody's packets to that server, which is the larger fault.
 """
 
-from network_support import CLIENT_GROUP_ID, NetworkServers, enter_network_namespace, run_client, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, run_client, set_packet_rules
+from harness.servers import NetworkServers
 from support import IS_CONTROL, MIB, assert_true, run_case, write_checkpoint
 
 CLIENT_SOURCE = """

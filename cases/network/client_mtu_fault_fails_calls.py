@@ -5,7 +5,9 @@ Promises: FM1, FM6 (K24). Kind: one ordinary network fault.
 CASE_CONTROL=1 drops all of the client's packets to that server, which is the larger fault.
 """
 
-from network_support import CLIENT_GROUP_ID, NetworkServers, enter_network_namespace, run_client, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, run_client, set_packet_rules
+from harness.servers import NetworkServers
 from support import IS_CONTROL, assert_true, run_case
 
 CLIENT_SOURCE = """

@@ -5,7 +5,9 @@ Promises: FM1, FM6. Kind: one ordinary network fault.
 CASE_CONTROL=1 drops no packets.
 """
 
-from network_support import CLIENT_GROUP_ID, NetworkServers, enter_network_namespace, run_client, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, run_client, set_packet_rules
+from harness.servers import NetworkServers
 from support import IS_CONTROL, assert_true, describe_process, run_case
 
 CLIENT_TIMEOUT_SECONDS = 70

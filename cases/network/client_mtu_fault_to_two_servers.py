@@ -8,7 +8,9 @@ CASE_CONTROL=1 drops all packets on those links, which is the larger fault.
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from network_support import CLIENT_GROUP_ID, NetworkServers, enter_network_namespace, run_client, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, run_client, set_packet_rules
+from harness.servers import NetworkServers
 from support import IS_CONTROL, assert_true, run_case
 
 LINK_COUNT = int(os.environ.get("CASE_LINK_COUNT", 2))

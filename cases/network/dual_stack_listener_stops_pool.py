@@ -6,7 +6,8 @@ Promises: FM1, FM8, OP5. Kind: a documented setting on one server, without a fai
 
 import time
 
-from network_support import NetworkServers, enter_network_namespace
+from harness.namespaces import enter_network_namespace
+from harness.servers import NetworkServers
 from recovery_support import assert_pool_serves
 from support import IS_CONTROL, MIB, run_case, write_checkpoint
 

@@ -7,8 +7,8 @@ Promises: FM1, FM8, OP4. Kind: a restart of two servers.
 
 import time
 
-from network_support import NamedServers, enter_network_namespace
-from storage_support import enter_mount_namespace
+from harness.host_names import NamedServers
+from harness.namespaces import enter_mount_namespace, enter_network_namespace
 from support import IS_CONTROL, MIB, assert_true, run_case, write_checkpoint
 
 

@@ -10,7 +10,8 @@ import os
 import threading
 import time
 
-from network_support import FIRST_SERVER_GROUP_ID, enter_network_namespace
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import mark_connections
 from rack_support import RackPool
 from support import (
     MIB,
@@ -32,13 +33,7 @@ STATE_TIMEOUT_SECONDS = 90
 
 
 class GroupedRackPool(RackPool):
-    """Runs server I with the group id FIRST_SERVER_GROUP_ID + I, so that packet rules can select its connections."""
-
-    def start_servers(self, indexes):
-        for index in indexes:
-            with open(self.pool.directory / f"log-{index}", "a") as log_file:
-                options = {"stderr": log_file, "group": FIRST_SERVER_GROUP_ID + index}
-                self.processes[index] = self.pool.spawn_server(f"server-{index}.toml", **options)
+    has_group_ids = True
 
 
 def list_patterns():
@@ -47,21 +42,6 @@ def list_patterns():
         return list(itertools.product([1, RACK_SIZE], SWEEP_SECONDS, SWEEP_SECONDS))
     fields = [pattern.split(":") for pattern in text.split(",")]
     return [(int(count), float(outage), float(service)) for count, outage, service in fields]
-
-
-def mark_packets(servers, indexes, mark):
-    """Mark the connections between the servers `indexes` and other processes."""
-    ports = "{ " + ", ".join(servers.addresses[index].rsplit(":", 1)[1] for index in indexes) + " }"
-    groups = "{ " + ", ".join(str(FIRST_SERVER_GROUP_ID + index) for index in indexes) + " }"
-    script = f"""table inet faults {{
-        chain output {{ type filter hook output priority 0
-            meta skgid != {groups} th dport {ports} ct mark set {mark}
-            meta skgid {groups} th sport != {ports} th dport != {ports} ct mark set {mark}
-            meta skgid {groups} udp dport != {ports} ct mark set {mark}
-        }}
-        chain input {{ type filter hook input priority 0; }}
-    }}"""
-    run_process("nft", "-f", "-", input=script, check=True)
 
 
 def toggle_links(mark, outage_seconds, service_seconds, is_finished):
@@ -74,7 +54,7 @@ def toggle_links(mark, outage_seconds, service_seconds, is_finished):
 
 
 def list_excluded_servers(servers):
-    lines = [line for path in servers.pool.directory.glob("log-*") for line in path.read_text().splitlines()]
+    lines = [line for path in servers.pool.directory.glob("server-*.log") for line in path.read_text().splitlines()]
     return {int(line.split(" server=")[1].split()[0]) for line in lines if "marking a server down" in line}
 
 
@@ -91,7 +71,7 @@ def check_behaviour(pool):
         faulty_servers.update(indexes)
         # A connection keeps its mark after the rules are deleted, so each pattern needs its own.
         mark = len(results) + 1
-        mark_packets(servers, indexes, mark)
+        mark_connections(servers, [indexes], mark=mark)
         is_finished, durations = threading.Event(), []
         thread = threading.Thread(
             target=toggle_links, args=(mark, outage_seconds, service_seconds, is_finished), daemon=True

@@ -9,7 +9,9 @@ import threading
 import time
 
 import epochstore
-from network_support import FIRST_SERVER_GROUP_ID, NetworkServers, enter_network_namespace
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import mark_connections
+from harness.servers import NetworkServers
 from support import (
     IS_CONTROL,
     MIB,
@@ -29,20 +31,6 @@ CHECKPOINT_BYTES = 16 * MIB
 CHECKPOINT_SECONDS_MAX = 15
 
 
-def mark_packets(servers, index):
-    """Mark the connections of server `index` with other processes."""
-    port, group = servers.get_port(index), FIRST_SERVER_GROUP_ID + index
-    script = f"""table inet faults {{
-        chain output {{ type filter hook output priority 0
-            meta skgid != {group} th dport {port} ct mark set 1
-            meta skgid {group} th sport != {port} th dport != {port} ct mark set 1
-            meta skgid {group} udp dport != {port} ct mark set 1
-        }}
-        chain input {{ type filter hook input priority 0; }}
-    }}"""
-    run_process("nft", "-f", "-", input=script, check=True)
-
-
 def toggle_link():
     """Drop marked packets on arrival, so that the sender's TCP is not told."""
     while True:
@@ -60,7 +48,7 @@ def check_behaviour(pool):
     run.set_retention(1)
     write_checkpoint(run, 0, CHECKPOINT_BYTES)
     voters = servers.get_status()["service_voters"]
-    mark_packets(servers, max(set(range(pool.server_count)) - set(voters)))
+    mark_connections(servers, [[max(set(range(pool.server_count)) - set(voters))]])
     threading.Thread(target=toggle_link, daemon=True).start()
     time.sleep(DETECTION_SECONDS)
     durations, deadline = [], time.monotonic() + LOAD_SECONDS

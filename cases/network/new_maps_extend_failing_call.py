@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case
 
 CLIENT_TIMEOUT_SECONDS = 10

@@ -8,7 +8,7 @@ Promise: OP6. Kind: plain use.
 import subprocess
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, describe_process, run_case, write_checkpoint
 
 REMOVED_INDEXES = range(5)

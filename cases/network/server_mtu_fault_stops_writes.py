@@ -6,7 +6,9 @@ CASE_CONTROL=1 drops the packets of every length, which is the larger fault.
 """
 
 import epochstore
-from network_support import FIRST_SERVER_GROUP_ID, NetworkServers, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import set_packet_rules
+from harness.servers import FIRST_SERVER_GROUP_ID, NetworkServers
 from support import IS_CONTROL, MIB, assert_true, capture_refusal, run_case, verify_checkpoint, write_checkpoint
 
 SERVER_INDEX = 5

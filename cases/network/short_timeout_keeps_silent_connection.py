@@ -8,7 +8,9 @@ reach a server that the other servers reach"). Kind: one ordinary network fault.
 import subprocess
 import sys
 
-from network_support import CLIENT_GROUP_ID, NetworkServers, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
+from harness.servers import NetworkServers
 from support import IS_CONTROL, assert_true, run_case
 
 CLIENT_TIMEOUT_SECONDS = 14 if IS_CONTROL else 3

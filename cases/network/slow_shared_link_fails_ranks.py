@@ -10,7 +10,8 @@ import subprocess
 import time
 from collections import Counter
 
-from network_support import CLIENT_GROUP_ID, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
 from support import IS_CONTROL, assert_true, make_values, run_case, run_process
 
 MEGABITS_PER_SECOND = 200 if IS_CONTROL else 4

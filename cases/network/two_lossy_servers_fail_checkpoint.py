@@ -7,7 +7,9 @@ Promises: FM3, FM1, FM8 (K25). Kind: two lossy links.
 
 import time
 
-from network_support import FIRST_SERVER_GROUP_ID, NetworkServers, enter_network_namespace, run_client
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import mark_connections, run_client
+from harness.servers import NetworkServers
 from support import IS_CONTROL, MIB, assert_true, run_case, run_process, write_checkpoint
 
 LOSS_PERCENT = 100 if IS_CONTROL else 30
@@ -24,18 +26,8 @@ verify_checkpoint(run, {step})
 
 def add_packet_loss(servers, indexes):
     """Drop packets on arrival, so that the sender's TCP is not told. A server's connections to itself lose nothing."""
-    marks = ""
-    for index in indexes:
-        port, group = servers.get_port(index), FIRST_SERVER_GROUP_ID + index
-        marks += f"meta skgid != {group} th dport {port} ct mark set 1\n"
-        marks += f"meta skgid {group} th sport != {port} th dport != {port} ct mark set 1\n"
-        marks += f"meta skgid {group} udp dport != {port} ct mark set 1\n"
     loss = "" if LOSS_PERCENT == 100 else f"numgen random mod 100 < {LOSS_PERCENT}"
-    script = f"""table inet faults {{
-        chain output {{ type filter hook output priority 0\n{marks} }}
-        chain input {{ type filter hook input priority 0\nct mark 1 {loss} drop\n }}
-    }}"""
-    run_process("nft", "-f", "-", input=script, check=True)
+    mark_connections(servers, [[index] for index in indexes], f"ct mark 1 {loss} drop")
 
 
 def check_behaviour(pool):

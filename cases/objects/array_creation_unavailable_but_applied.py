@@ -10,7 +10,7 @@ import threading
 import time
 
 import epochstore
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, assert_true, capture_refusal, describe_error, run_case
 
 THREAD_COUNT, DURATION_SECONDS = 12, 20 if IS_CONTROL else 150

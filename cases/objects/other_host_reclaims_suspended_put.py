@@ -12,7 +12,6 @@ import sys
 import threading
 import time
 
-from storage_support import read_configuration
 from support import IS_CONTROL, MIB, assert_true, run_case, run_process
 
 
@@ -42,7 +41,7 @@ def start_relays(ports, is_client_side):
 
 def check_behaviour(pool):
     pool.run_command("container", "create", "run")
-    ports = [read_configuration(pool, index)["listen"].split(":")[1] for index in range(pool.server_count)]
+    ports = [pool.load_configuration(index)["listen"].split(":")[1] for index in range(pool.server_count)]
     start_relays(ports, is_client_side=False)
     relay = subprocess.Popen(["unshare", "--net", sys.executable, __file__, *ports], stdout=subprocess.PIPE)
     relay.stdout.readline()

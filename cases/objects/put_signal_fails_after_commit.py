@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import IS_CONTROL, MIB, assert_true, run_case
 
 INPUT_BYTES = 192 * MIB

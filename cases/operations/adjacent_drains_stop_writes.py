@@ -7,7 +7,7 @@ Promises: OP5, OP7, OP10. Kind: a documented procedure, without a failure.
 import time
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 DRAINED_INDEXES = [0, 3, 6, 9] if IS_CONTROL else [0, 1, 2, 3]

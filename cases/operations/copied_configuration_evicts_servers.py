@@ -7,7 +7,7 @@ Promises: FM8, OP6. Kind: an operator's mistake, without a failure.
 
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, choose_free_ports, run_case, verify_checkpoint, write_checkpoint
 
 

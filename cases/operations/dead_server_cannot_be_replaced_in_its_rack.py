@@ -5,14 +5,11 @@ for the dead one, in either order. The control replaces the only server of rack2
 Promises: OP5, and "Replace or remove a server". Kind: one failed server.
 """
 
-import subprocess
-import time
-
+from harness.racks import start_racked_pool
 from support import (
     IS_CONTROL,
     MIB,
     assert_true,
-    choose_free_ports,
     run_case,
     verify_checkpoint,
     wait_until,
@@ -24,23 +21,14 @@ RACKS = (0, 0, 1, 1, 2)
 
 def check_behaviour(pool):
     dead_index = 4 if IS_CONTROL else 1
-    addresses = [f"127.0.0.1:{port}" for port in choose_free_ports(len(RACKS) + 1)]
-    specifications = [f"{address}@rack{rack}" for address, rack in zip(addresses, (*RACKS, RACKS[dead_index]))]
-    pool.run_command("pool", "create", "--output", pool.directory, *specifications[:-1])
-    processes = []
-    for index, address in enumerate(addresses):
-        path = pool.directory / f"server-{index}.toml"
-        path.write_text(f'key_file = "server-key.toml"\ndirectories = ["data-{index}"]\nlisten = "{address}"\n')
-        processes.append(subprocess.Popen(["epochstore", "server", "--config", path]))
-    time.sleep(1)
-    pool.run_command("pool", "format")
+    specifications, processes = start_racked_pool(pool, (*RACKS, RACKS[dead_index]), len(RACKS))
     write_checkpoint(pool.open_run(), 1, 4 * MIB)
     pool.run_command("wait", "--all-up", "--timeout", 90)
     processes[dead_index].kill()
     processes[dead_index].wait()
     pool.run_command("wait", "--timeout", 90)
 
-    commands = [("extend", specifications[-1]), ("exclude", addresses[dead_index])]
+    commands = [("extend", specifications[-1]), ("exclude", specifications[dead_index].partition("@")[0])]
     results = [pool.run_command("pool", *command, check=False) for command in commands * 2]
     errors = [result.stderr.strip() for result in results[2:] if result.returncode != 0]
     assert_true(not errors, f"the replacement is refused in both orders: {errors}")

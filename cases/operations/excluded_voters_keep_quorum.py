@@ -7,7 +7,7 @@ Promises: OP7, OP8, OP13. Kind: plain use from a script.
 
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, describe_process, run_case, wait_until, write_checkpoint
 
 ROUND_COUNT = 4

@@ -5,14 +5,11 @@ starts again. The extension may be refused. The control stops no server. Promise
 of a domain keeps doing so"). Kind: one restarted server.
 """
 
-import subprocess
-import time
-
+from harness.racks import start_racked_pool
 from support import (
     IS_CONTROL,
     MIB,
     assert_true,
-    choose_free_ports,
     is_command_refusal,
     run_case,
     wait_until,
@@ -23,16 +20,7 @@ RACKS = (0, 0, 1, 1, 2, 0)
 
 
 def check_behaviour(pool):
-    addresses = [f"127.0.0.1:{port}" for port in choose_free_ports(len(RACKS))]
-    specifications = [f"{address}@rack{rack}" for address, rack in zip(addresses, RACKS)]
-    pool.run_command("pool", "create", "--output", pool.directory, *specifications[:-1])
-    processes = []
-    for index, address in enumerate(addresses):
-        path = pool.directory / f"server-{index}.toml"
-        path.write_text(f'key_file = "server-key.toml"\ndirectories = ["data-{index}"]\nlisten = "{address}"\n')
-        processes.append(subprocess.Popen(["epochstore", "server", "--config", path]))
-    time.sleep(1)
-    pool.run_command("pool", "format")
+    specifications, processes = start_racked_pool(pool, RACKS, len(RACKS) - 1)
     write_checkpoint(pool.open_run(), 1, 4 * MIB)
     pool.run_command("wait", "--all-up", "--timeout", 90)
     if not IS_CONTROL:

@@ -6,16 +6,13 @@ Promises: OP6, OP2. Kind: plain use, and the failure of one fault domain.
 """
 
 import signal
-import subprocess
-import time
-from pathlib import Path
 
+from harness.racks import start_racked_pool
 from support import (
     IS_CONTROL,
     MIB,
     assert_equal,
     assert_success,
-    choose_free_ports,
     is_command_refusal,
     run_case,
     verify_checkpoint,
@@ -26,17 +23,8 @@ RACK_COUNT = 9
 
 
 def check_behaviour(pool):
-    addresses = [f"127.0.0.1:{port}" for port in choose_free_ports(RACK_COUNT + 2)]
     racks = [*range(RACK_COUNT), 0, 1 if IS_CONTROL else 0]
-    specifications = [f"{address}@rack{rack}" for address, rack in zip(addresses, racks)]
-    pool.run_command("pool", "create", "--output", pool.directory, *specifications[:RACK_COUNT])
-    processes = []
-    for index, address in enumerate(addresses):
-        path = Path(pool.directory, f"server-{index}.toml")
-        path.write_text(f'key_file = "server-key.toml"\ndirectories = ["data-{index}"]\nlisten = "{address}"\n')
-        processes.append(subprocess.Popen(["epochstore", "server", "--config", path]))
-    time.sleep(1)
-    pool.run_command("pool", "format")
+    specifications, processes = start_racked_pool(pool, racks, RACK_COUNT)
     write_checkpoint(pool.open_run(), 1, 32 * MIB)
     pool.run_command("wait", "--all-up", "--timeout", 60)
     assert_equal(pool.get_status()["tolerated_domain_failure_count"] >= 1, True, "domain tolerance of the new pool")

@@ -5,7 +5,7 @@ run again. In the control the job connects after that.
 Promises: OP5, OP6, FM8. Kind: plain use.
 """
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_success, run_case, verify_checkpoint, write_checkpoint
 
 

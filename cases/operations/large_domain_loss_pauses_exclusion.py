@@ -10,7 +10,7 @@ Kind: a documented procedure, then the loss of one fault domain. CASE_CONTROL=1 
 import signal
 import time
 
-from replica_support import format_racked_pool
+from harness.racks import format_racked_pool
 from support import (
     IS_CONTROL,
     MIB,

@@ -9,7 +9,7 @@ Promises: OP8, FM1, FM4. Kind: a temporary outage, then four failures with a com
 import signal
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     MIB,

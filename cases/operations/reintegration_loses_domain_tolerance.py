@@ -4,7 +4,7 @@ Three racks have two servers each. One server is replaced within its rack, and t
 The control's new server is in a new rack. Promise: OP6. Kind: documented commands, no fault.
 """
 
-from replica_support import format_racked_pool
+from harness.racks import format_racked_pool
 from support import IS_CONTROL, LocalPool, assert_true, describe_process, is_command_refusal, run_case, wait_until
 
 

@@ -7,7 +7,7 @@ Promises: FM1, FM8, OP4. Kind: one failed server, replaced by the documented ste
 import shutil
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     MIB,

@@ -12,7 +12,7 @@ import time
 
 import numpy
 
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import (
     IS_CONTROL,
     MIB,

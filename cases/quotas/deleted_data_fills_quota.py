@@ -8,6 +8,7 @@ Fault: none. With CASE_CONTROL=1 the quota is smaller, so that each array takes 
 
 import time
 
+from harness.data_directories import mount_file_systems
 from support import IS_CONTROL, MIB, assert_success, run_case
 
 DATA = b"x" * (32 * MIB)
@@ -15,7 +16,7 @@ DATA = b"x" * (32 * MIB)
 
 def check_behaviour(pool):
     # On a file system with under 40% available, the history window would end early.
-    pool.mount_file_systems(512)
+    mount_file_systems(pool, 512)
     pool.open_run("sample").open_array("array", create=True).write(0, DATA)
     stored_bytes = pool.get_container_status("sample")["stored_bytes"]
     container = pool.open_run()

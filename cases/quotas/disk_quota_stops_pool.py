@@ -11,7 +11,8 @@ import os
 from pathlib import Path
 
 import epochstore
-from storage_support import enter_mount_namespace, move_target
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
 from support import (
     IS_CONTROL,
     MIB,

@@ -16,7 +16,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_equal, assert_true, describe_process, run_case
 
 KEY_COUNT = 40

@@ -11,7 +11,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
-from operator_support import ServerProcesses, delete_step_snapshots
+from harness.servers import ServerProcesses
+from operator_support import delete_step_snapshots
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 KEY_COUNT = 200

@@ -11,7 +11,8 @@ import shutil
 from collections import Counter
 from collections.abc import Iterator
 
-from operator_support import ServerProcesses, delete_step_snapshots
+from harness.servers import ServerProcesses
+from operator_support import delete_step_snapshots
 from support import IS_CONTROL, LocalPool, assert_equal, run_case, run_process
 
 FIELD_NAMES = [f"field-{index}" for index in range(30)]

@@ -10,7 +10,7 @@ import time
 from collections import Counter
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, run_process, run_python
 
 RUN_COUNT, VARIABLE_COUNT = 4, 60

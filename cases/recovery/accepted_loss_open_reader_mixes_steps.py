@@ -9,7 +9,7 @@ import time
 from collections import Counter
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 VARIABLE_COUNT = 200

@@ -7,7 +7,9 @@ Kind: beyond the failure model, four old disks in one group. CASE_CONTROL=1 leav
 import time
 
 import epochstore
-from replica_support import kill_servers, restore_disk, save_disk, start_server
+from harness.data_directories import restore_disk, save_disk
+from harness.process_faults import kill_servers
+from harness.servers import start_server
 from support import IS_CONTROL, assert_equal, assert_true, retry_call, run_case
 
 

@@ -10,7 +10,7 @@ import time
 from collections import Counter
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, LocalPool, assert_equal, list_complete_steps, run_case, wait_until
 
 FIELD_NAMES = [f"field-{index}" for index in range(20)]

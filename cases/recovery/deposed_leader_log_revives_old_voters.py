@@ -10,7 +10,7 @@ import shutil
 import time
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from recovery_support import depose_leader, describe_exits, get_pool_directory
 from support import IS_CONTROL, MIB, assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
 

@@ -8,7 +8,7 @@ Promises: FM2, OP5, and docs/operations/operations.md: such a server exits. Kind
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, wait_until
 
 ARRAY_COUNT = 16

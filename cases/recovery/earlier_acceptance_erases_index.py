@@ -8,7 +8,7 @@ Promises: FM11; docs/operations/operations.md, "Accept a loss". Kind: failures b
 import shutil
 import signal
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import LocalPool, assert_equal, assert_true, run_case, wait_until
 
 OBJECT_COUNT = 600

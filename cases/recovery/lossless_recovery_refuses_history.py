@@ -5,7 +5,7 @@ Promise: the history window of docs/operations/aggregation.md.
 """
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, LocalPool, assert_equal, capture_refusal, retry_call, run_case
 
 

@@ -9,7 +9,7 @@ import shutil
 import signal
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import MIB, LocalPool, assert_equal, assert_true, run_case, verify_checkpoint, wait_until, write_checkpoint
 
 OBJECT_COUNT = 1000

@@ -7,7 +7,7 @@ Promise: docs/operations/operations.md, a server that returns with a lost change
 
 import signal
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_equal, assert_true, choose_free_ports, run_case, wait_until
 
 CHANGE_COUNT = 40

@@ -7,7 +7,9 @@ Promise: FM11 (beyond the redundancy a read fails loudly). Kind: beyond the fail
 import time
 
 import epochstore
-from replica_support import kill_servers, restore_disk, save_disk, start_server
+from harness.data_directories import restore_disk, save_disk
+from harness.process_faults import kill_servers
+from harness.servers import start_server
 from support import IS_CONTROL, assert_equal, assert_true, run_case
 
 

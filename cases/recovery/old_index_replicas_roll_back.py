@@ -10,7 +10,9 @@ Kind: beyond the failure model, four failures in one group. CASE_CONTROL=1 leave
 import time
 
 import epochstore
-from replica_support import kill_servers, restore_disk, save_disk, start_server
+from harness.data_directories import restore_disk, save_disk
+from harness.process_faults import kill_servers
+from harness.servers import start_server
 from support import IS_CONTROL, assert_true, retry_call, run_case
 
 

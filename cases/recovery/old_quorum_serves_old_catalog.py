@@ -5,7 +5,10 @@ The control starts the fifth too.
 Promise: FM11 (beyond the redundancy a call fails loudly). Kind: beyond the failure model, two old disks and one missing server.
 """
 
-from replica_support import assert_container_never_missing, kill_servers, restore_disk, save_disk, start_server
+from harness.data_directories import restore_disk, save_disk
+from harness.process_faults import kill_servers
+from harness.servers import start_server
+from replica_support import assert_container_never_missing
 from support import IS_CONTROL, run_case
 
 

@@ -14,7 +14,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import epochstore
-from replica_support import assert_container_never_missing, kill_servers, restore_disk, save_disk, start_server
+from harness.data_directories import restore_disk, save_disk
+from harness.process_faults import kill_servers
+from harness.servers import start_server
+from replica_support import assert_container_never_missing
 from support import IS_CONTROL, assert_true, retry_call, run_case, wait_until
 
 # The servers are marked down after about 1 s of silence.

@@ -8,7 +8,7 @@ Promises: FM2, OP5. Kind: one old disk. The control stops servers 3 and 4 with S
 import signal
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, describe_process, run_case, run_process
 
 

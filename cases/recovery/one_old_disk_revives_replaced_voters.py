@@ -11,7 +11,9 @@ Kind: two earlier failures that are rebuilt, a full stop, and one old disk. CASE
 
 import time
 
-from replica_support import assert_container_never_missing, restore_disk, save_disk, start_server
+from harness.data_directories import restore_disk, save_disk
+from harness.servers import start_server
+from replica_support import assert_container_never_missing
 from support import (
     IS_CONTROL,
     MIB,

@@ -8,7 +8,7 @@ Promises: OP14 (it changes nothing if a server has a newer map), FM8. Kind: the 
 import shutil
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from recovery_support import depose_leader, describe_exits, get_pool_directory, run_recovery
 from support import IS_CONTROL, MIB, assert_true, is_command_refusal, run_case, write_checkpoint
 

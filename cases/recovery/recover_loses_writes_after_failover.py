@@ -13,7 +13,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from recovery_support import describe_exits, get_pool_directory, run_recovery
 from support import IS_CONTROL, assert_true, is_command_refusal, run_case, run_python
 

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     MIB,

@@ -5,7 +5,7 @@ The pool then has no leader until Raft's timeout, about 7 s. Promise: OP5. Kind:
 
 import re
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import assert_true, run_case
 
 # Under load, an election can time out and be repeated.

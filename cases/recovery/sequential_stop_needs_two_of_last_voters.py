@@ -6,7 +6,7 @@ Promises: OP5 (the pool serves with three voters), FM1. Kind: an ordinary shutdo
 
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_equal, assert_true, run_case
 
 

@@ -5,7 +5,7 @@ of a snapshot, then marks two of them as lagging, and the next start needs each 
 The control makes no change during the stop. Promises: OP5, FM1. Kind: an ordinary shutdown, and one failed server.
 """
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case, verify_checkpoint, wait_until, write_checkpoint
 
 

@@ -6,7 +6,7 @@ Kind: beyond two failures.
 
 import shutil
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, LocalPool, assert_true, run_case, run_process, write_checkpoint
 
 

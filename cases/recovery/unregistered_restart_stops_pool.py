@@ -7,7 +7,9 @@ Promises: FM1 (a partition, also one way), FM8, FM13. Kind: one server with one 
 
 import time
 
-from network_support import FIRST_SERVER_GROUP_ID, NetworkServers, enter_network_namespace, set_packet_rules
+from harness.namespaces import enter_network_namespace
+from harness.packet_filters import set_packet_rules
+from harness.servers import FIRST_SERVER_GROUP_ID, NetworkServers
 from recovery_support import assert_pool_serves
 from support import IS_CONTROL, MIB, run_case, write_checkpoint
 

@@ -6,7 +6,7 @@ Promises: OP5, FM8. Kind: an operator's mistake in a restore. CASE_CONTROL=1 doe
 
 import shutil
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     LocalPool,

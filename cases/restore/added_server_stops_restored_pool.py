@@ -9,7 +9,7 @@ Promises: FM1, FM8, B1. Kind: one server with a pool map from a discarded histor
 import shutil
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     MIB,

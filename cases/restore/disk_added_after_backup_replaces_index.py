@@ -9,7 +9,7 @@ Promises: B1, B3, OP10, FM2, FM11. Kind: one old disk on one server; no failure.
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case
 
 ARRAY_COUNT = 16

@@ -9,6 +9,7 @@ import pickle
 from missing_run_marker_hides_restore import RANK_SOURCE
 
 import epochstore
+from harness.data_directories import mount_file_systems
 from support import IS_CONTROL, assert_equal, describe_error, run_case, run_process, run_python
 
 
@@ -24,7 +25,7 @@ def restore_backup(pool, name):
 
 
 def check_behaviour(pool):
-    pool.mount_file_systems(96)
+    mount_file_systems(pool, 96)
     pool.run_command("container", "create", "run")
     pool.stop_servers()
     copy_to_backup(pool, "first")

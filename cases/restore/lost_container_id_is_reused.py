@@ -9,7 +9,7 @@ import shutil
 import time
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from recovery_support import get_pool_directory
 from support import IS_CONTROL, assert_true, retry_call, run_case, wait_until
 

@@ -6,7 +6,7 @@ Promise: docs/operations/operations.md, "Accept a loss". Kind: an operator's mis
 import shutil
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, run_process, verify_checkpoint, write_checkpoint
 
 

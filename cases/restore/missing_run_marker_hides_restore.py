@@ -9,6 +9,7 @@ import pickle
 import time
 
 import epochstore
+from harness.data_directories import mount_file_systems
 from support import IS_CONTROL, assert_equal, describe_error, run_case, run_process, run_python
 
 RANK_SOURCE = """
@@ -19,7 +20,7 @@ with pickle.loads(bytes.fromhex(sys.argv[1])) as rank:
 
 
 def check_behaviour(pool):
-    pool.mount_file_systems(96)
+    mount_file_systems(pool, 96)
     pool.stop_servers()
     directories = pool.list_data_directories()
     for directory in [] if IS_CONTROL else directories:

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from file_job_support import run_mpi
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import IS_CONTROL, LocalPool, assert_equal, assert_true, query_pkg_config, run_case, wait_until
 
 SOURCE = r"""

@@ -10,7 +10,7 @@ import signal
 import time
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_success, run_case, verify_checkpoint, write_checkpoint
 
 SNAPSHOT_COUNT = 80

@@ -11,7 +11,7 @@ import shutil
 from pathlib import Path
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_equal, describe_error, run_case, run_process, run_python
 
 RANK_SOURCE = """

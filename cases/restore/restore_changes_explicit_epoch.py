@@ -5,7 +5,7 @@ Promises: B2, FM11. Kind: an operator's procedure. CASE_CONTROL=1 leaves the dis
 
 import shutil
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, LocalPool, assert_equal, run_case, run_process, run_python
 
 READER_SOURCE = """

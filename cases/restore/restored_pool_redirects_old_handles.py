@@ -9,7 +9,7 @@ Promises: SE2, B5, OB6. Kind: a restore of all servers, which no document descri
 import shutil
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, run_process, run_python
 
 OPEN_OTHER_SOURCE = "import epochstore; values = epochstore.connect().container('other', create=True).open_object(1); "

@@ -8,7 +8,7 @@ Promises: FM11 (lost data is an error, never zeros), B5, OB6. Kind: a restore of
 import shutil
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 

@@ -9,8 +9,9 @@ import pickle
 import time
 
 import epochstore
-from environment_support import mount_new_file_system
-from storage_support import enter_mount_namespace, move_target
+from harness.block_devices import mount_new_file_system
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, assert_equal, describe_error, run_case, run_process, run_python
 
 RANK_SOURCE = """

@@ -8,7 +8,7 @@ Promises: FM2, OP5, and docs/operations/operations.md: such a server exits. Kind
 import shutil
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case
 
 UNRESTORED_INDEX = 4

@@ -10,7 +10,7 @@ import signal
 import time
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, wait_until
 
 UNRESTORED_INDEX = 4

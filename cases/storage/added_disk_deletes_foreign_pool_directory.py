@@ -7,7 +7,7 @@ Promise: OP11. Kind: an operator's mistake.
 
 from pathlib import Path
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, run_case, wait_until
 
 

@@ -8,7 +8,7 @@ Promises: OP10, LI2. Kind: a documented procedure, without a failure.
 from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, CaseFailure, assert_equal, describe_error, make_values, run_case
 
 CONTROL_ARRAY_COUNT = 150

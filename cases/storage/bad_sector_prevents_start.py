@@ -7,7 +7,10 @@ Kind: one bad sector. The server exits at every start until an operator moves th
 import fcntl
 import struct
 
-from storage_support import FaultyDisk, enter_mount_namespace, move_target, read_server_log, run_wait
+from harness.block_devices import FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from storage_support import run_wait
 from support import IS_CONTROL, MIB, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 FS_IOC_FIEMAP = 0xC020660B
@@ -37,7 +40,7 @@ def check_behaviour(pool):
     for _ in range(START_COUNT):
         if pool.start_servers("--timeout", 20, check=False).returncode == 0:
             break
-    last_line = read_server_log(pool, FAULTY_SERVER).splitlines()[-1]
+    last_line = pool.read_log(FAULTY_SERVER).splitlines()[-1]
     assert_true(pool.is_server_running(FAULTY_SERVER), f"the server has exited at {START_COUNT} starts: {last_line}")
     assert_true(run_wait(pool, 60, "--all-up"), f"the server runs, but `wait --all-up` does not succeed: {last_line}")
     verify_checkpoint(pool.open_run(), 1)

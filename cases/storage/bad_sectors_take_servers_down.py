@@ -9,7 +9,9 @@ import fcntl
 import struct
 import time
 
-from storage_support import FaultyDisk, enter_mount_namespace, move_target
+from harness.block_devices import FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, assert_true, make_values, retry_call, run_case
 
 FS_IOC_FIEMAP = 0xC020660B

@@ -8,7 +8,9 @@ to empty any segment, and replica records then wait for space without a bound. T
 
 import time
 
-from storage_support import FaultyDisk, enter_mount_namespace, fill_file_system, move_target
+from harness.block_devices import FaultyDisk
+from harness.data_directories import fill_file_system, move_target
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, assert_success, assert_true, describe_process, make_values, run_case
 
 ARRAY_COUNT = 96

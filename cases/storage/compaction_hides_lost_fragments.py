@@ -8,7 +8,7 @@ Promises: OP16, OP17, FM12; docs/operations/aggregation.md: a restart finds lost
 import os
 import time
 
-from storage_support import read_server_log, run_wait
+from storage_support import run_wait
 from support import IS_CONTROL, MIB, assert_success, list_complete_steps, run_case, verify_checkpoint, write_checkpoint
 
 
@@ -34,7 +34,7 @@ def check_behaviour(pool):
     for step in range(100, 160):
         write_checkpoint(run, step, 4 * MIB)
     time.sleep(5)
-    damage_count = read_server_log(pool, 0).count("compaction found a damaged record")
+    damage_count = pool.read_log(0).count("compaction found a damaged record")
     restart_server()
     status = pool.get_status()
     summary = f"compaction found {damage_count} damaged records; health={status['health']} tolerated_failure_count={status['tolerated_failure_count']}"

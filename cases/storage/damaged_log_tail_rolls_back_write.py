@@ -12,7 +12,9 @@ import re
 import time
 
 import epochstore
-from storage_support import FaultyDisk, cut_power, enter_mount_namespace, move_target
+from harness.block_devices import FaultyDisk, cut_power
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, assert_equal, assert_true, describe_error, run_case
 
 OLD_VALUE, NEW_VALUE = b"old value " * 8, b"acknowledged value " * 8

@@ -6,7 +6,7 @@ Promise: OP11. Kind: a configuration error and one damaged file.
 
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_equal, run_case, write_checkpoint
 
 

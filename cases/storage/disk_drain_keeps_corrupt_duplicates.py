@@ -9,7 +9,7 @@ Promises: OP7, OP10, OP15, OP18, FM12. Kind: corruption on one disk, and documen
 import os
 import signal
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     MIB,

@@ -7,7 +7,7 @@ Promises: OP5, OP7, OP10. Kind: a documented procedure, without a failure.
 
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     MIB,

@@ -7,8 +7,11 @@ Promises: OP7, OP10 (one read error fails no disk), OP11 (a read error discards 
 
 import time
 
-from operator_support import ServerProcesses
-from storage_support import MODE_FAIL, FaultyDisk, enter_mount_namespace, move_target, run_wait
+from harness.block_devices import MODE_FAIL, FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from harness.servers import ServerProcesses
+from storage_support import run_wait
 from support import IS_CONTROL, MIB, assert_success, run_case, verify_checkpoint, wait_until, write_checkpoint
 
 

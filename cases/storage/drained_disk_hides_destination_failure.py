@@ -7,8 +7,11 @@ Promises: OP7, OP9, OP16. Kind: one disk fault during a documented procedure.
 
 import time
 
-from operator_support import ServerProcesses
-from storage_support import MODE_FAIL, FaultyDisk, enter_mount_namespace, move_target, run_wait
+from harness.block_devices import MODE_FAIL, FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from harness.servers import ServerProcesses
+from storage_support import run_wait
 from support import (
     IS_CONTROL,
     MIB,

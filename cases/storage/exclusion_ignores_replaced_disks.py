@@ -9,7 +9,7 @@ import shutil
 import signal
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import (
     IS_CONTROL,
     MIB,

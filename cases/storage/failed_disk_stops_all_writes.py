@@ -10,7 +10,10 @@ import contextlib
 import os
 
 import epochstore
-from storage_support import MODE_FAIL, FaultyDisk, describe_targets, enter_mount_namespace, move_target, run_wait
+from harness.block_devices import MODE_FAIL, FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from storage_support import describe_targets, run_wait
 from support import (
     IS_CONTROL,
     MIB,

@@ -10,7 +10,7 @@ import shutil
 import signal
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from recovery_support import get_pool_directory, run_recovery, wait_for_voters
 from support import IS_CONTROL, assert_true, is_command_refusal, run_case, run_process
 

@@ -8,7 +8,7 @@ Promises: OP3, FM4. Kind: a repeated command during a temporary outage of one di
 
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_success, run_case, verify_checkpoint, write_checkpoint
 
 RUN_SECONDS = 10

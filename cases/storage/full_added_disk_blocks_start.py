@@ -7,14 +7,10 @@ write without a bound or a log message. The control leaves the free space.
 
 import os
 
-from storage_support import (
-    FaultyDisk,
-    enter_mount_namespace,
-    fill_file_system,
-    read_configuration,
-    run_wait,
-    update_configuration,
-)
+from harness.block_devices import FaultyDisk
+from harness.data_directories import fill_file_system
+from harness.namespaces import enter_mount_namespace
+from storage_support import run_wait
 from support import (
     IS_CONTROL,
     MIB,
@@ -38,8 +34,8 @@ def check_behaviour(pool):
     if not IS_CONTROL:
         path = fill_file_system(disk.mount_point)
         os.truncate(path, path.stat().st_size - MIB)
-    directories = read_configuration(pool, EXTENDED_SERVER)["directories"]
-    update_configuration(pool, EXTENDED_SERVER, directories=[*directories, directory])
+    directories = pool.load_configuration(EXTENDED_SERVER)["directories"]
+    pool.update_configuration(EXTENDED_SERVER, directories=[*directories, directory])
     pool.kill_server(EXTENDED_SERVER)
     result = pool.start_servers("--timeout", 60, check=False)
     state = "runs without serving" if pool.is_server_running(EXTENDED_SERVER) else "has exited"

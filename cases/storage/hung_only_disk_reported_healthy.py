@@ -8,7 +8,10 @@ rebuilds nothing, and the scrub never returns. In the control a client also writ
 import subprocess
 import time
 
-from storage_support import MODE_HANG, FaultyDisk, assert_down_and_rebuilt, enter_mount_namespace, move_target
+from harness.block_devices import MODE_HANG, FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from storage_support import assert_down_and_rebuilt
 from support import IS_CONTROL, MIB, assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 FAULTY_SERVER = 0

@@ -9,7 +9,9 @@ spare file and the rest of the head segment. The control exhausts `capacity` ins
 import itertools
 
 import epochstore
-from storage_support import FaultyDisk, enter_mount_namespace, move_target
+from harness.block_devices import FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
 from support import (
     IS_CONTROL,
     MIB,

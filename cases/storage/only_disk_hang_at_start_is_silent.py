@@ -4,8 +4,10 @@ Promises: OP9 (a disk that hangs for 30 s at a start has failed, and a server ex
 The control gives the server a second, working disk.
 """
 
-from operator_support import ServerProcesses
-from storage_support import MODE_HANG, FaultyDisk, enter_mount_namespace, move_target
+from harness.block_devices import MODE_HANG, FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case, wait_until, write_checkpoint
 
 REPORT_SECONDS_MAX = 80

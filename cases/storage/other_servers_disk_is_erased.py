@@ -12,7 +12,6 @@ import json
 import time
 from pathlib import Path
 
-from storage_support import get_target_directory
 from support import (
     IS_CONTROL,
     MIB,
@@ -68,7 +67,7 @@ def check_behaviour(pool):
         write_checkpoint(pool.open_run(), step, 48 * MIB)
     time.sleep(DATA_AGE_SECONDS)
     pool.stop_servers()
-    directories = [get_target_directory(pool, index, 0 if IS_CONTROL else 1) for index in MISCONFIGURED_SERVERS]
+    directories = [pool.list_directories(index)[0 if IS_CONTROL else 1] for index in MISCONFIGURED_SERVERS]
     original_blocks = [hash_data_blocks(directory) for directory in directories]
     rotate_directories(directories)
     pool.start_servers("--timeout", 15, check=False)

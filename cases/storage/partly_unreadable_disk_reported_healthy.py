@@ -8,7 +8,10 @@ Promises: OP9 (a disk that fails 32 reads in a row is rebuilt on the others), OP
 import re
 import time
 
-from storage_support import FaultyDisk, enter_mount_namespace, move_target, read_server_log, run_wait
+from harness.block_devices import FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from storage_support import run_wait
 from support import IS_CONTROL, MIB, assert_success, run_case, run_process, verify_checkpoint, write_checkpoint
 
 STEP_COUNT, DISK_MIB = 4, 2048
@@ -38,7 +41,7 @@ def check_behaviour(pool):
         time.sleep(6)
     status = pool.get_status()
     summary = (
-        f"{disk.count_failed_reads()} failed reads; {read_server_log(pool, 0).count('suspending a device')} suspensions; `wait` succeeded: "
+        f"{disk.count_failed_reads()} failed reads; {pool.read_log(0).count('suspending a device')} suspensions; `wait` succeeded: "
         f"{has_settled}; health={status['health']} problems={status['problems']} tolerated_failure_count={status['tolerated_failure_count']}"
     )
     if status["tolerated_failure_count"] < 2:

@@ -13,7 +13,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
-from storage_support import enter_limited_network, measure_duration
+from harness.loopback_links import enter_limited_network
+from storage_support import measure_duration
 from support import IS_CONTROL, MIB, assert_true, make_values, run_case
 
 IS_EXCLUSIVE = True

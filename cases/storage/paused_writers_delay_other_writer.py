@@ -12,7 +12,8 @@ import threading
 import time
 
 import epochstore
-from storage_support import enter_limited_network, measure_duration
+from harness.loopback_links import enter_limited_network
+from storage_support import measure_duration
 from support import IS_CONTROL, MIB, CaseFailure, assert_true, describe_error, make_values, run_case
 
 IS_EXCLUSIVE = True

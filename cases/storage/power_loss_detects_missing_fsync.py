@@ -4,9 +4,9 @@ The preloaded library makes that call return at once. Segments that the load has
 """
 
 import epochstore
+from harness.namespaces import enter_mount_namespace
 from load_support import verify_loads
 from power_support import PowerLossPool
-from storage_support import enter_mount_namespace
 from support import IS_CONTROL, MIB, CaseFailure, assert_true, describe_error, run_case, write_checkpoint
 
 
@@ -21,7 +21,7 @@ def check_behaviour(pool):
         servers.start_servers("--timeout", 20)
         verify_loads(servers.counts_by_name)
     except (CaseFailure, epochstore.Error) as error:
-        assert_true(servers.reverted_entry_count > 0, f"failure without a lost entry: {describe_error(error)}")
+        assert_true(servers.recorder.reverted_entry_count > 0, f"failure without a lost entry: {describe_error(error)}")
         return f"{servers.describe_rounds()}: {describe_error(error)}"
     assert_true(IS_CONTROL, f"the missing fsync was not detected: {servers.describe_rounds()}")
     return servers.describe_rounds()

@@ -5,9 +5,9 @@ Unflushed blocks are torn, and directory entries without an `fsync` are lost. Th
 
 import os
 
+from harness.namespaces import enter_mount_namespace
 from load_support import verify_loads
 from power_support import PowerLossPool
-from storage_support import enter_mount_namespace
 from support import run_case
 
 

@@ -3,9 +3,9 @@
 Unflushed blocks are torn, and directory entries without an `fsync` are lost. The control stops the servers normally.
 """
 
+from harness.namespaces import enter_mount_namespace
 from load_support import verify_loads
 from power_support import PowerLossPool
-from storage_support import enter_mount_namespace
 from support import run_case
 
 

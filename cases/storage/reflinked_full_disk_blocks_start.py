@@ -4,8 +4,9 @@ That copy shares the extents, so an overwrite of the superblock needs new blocks
 Promises: LI3, LI6. Kind: allocated blocks assumed to be writable without free space. CASE_CONTROL=1 copies the bytes.
 """
 
-from environment_support import mount_new_file_system
-from storage_support import enter_mount_namespace, fill_file_system, move_target
+from harness.block_devices import mount_new_file_system
+from harness.data_directories import fill_file_system, move_target
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, run_case, run_process, verify_checkpoint, write_checkpoint
 
 

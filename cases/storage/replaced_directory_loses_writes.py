@@ -10,7 +10,7 @@ import shutil
 import time
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, describe_error, run_case
 
 

@@ -11,13 +11,14 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import epochstore
+from harness.data_directories import mount_file_systems
 from support import IS_CONTROL, MIB, assert_true, make_values, run_case
 
 SNAPSHOT_COUNT = 3500
 
 
 def check_behaviour(pool):
-    pool.mount_file_systems(200)
+    mount_file_systems(pool, 200)
     run = pool.open_run(timeout=15)
     array, indexes = run.open_array("array", create=True), itertools.count(1)
     array.write(0, make_values(0, MIB).tobytes())

@@ -9,7 +9,9 @@ the servers wait for space without a bound. The control leaves the free space.
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from storage_support import FaultyDisk, enter_mount_namespace, fill_file_system, move_target
+from harness.block_devices import FaultyDisk
+from harness.data_directories import fill_file_system, move_target
+from harness.namespaces import enter_mount_namespace
 from support import (
     IS_CONTROL,
     MIB,

@@ -9,7 +9,10 @@ import contextlib
 import time
 
 import epochstore
-from storage_support import MODE_HANG, FaultyDisk, describe_targets, enter_mount_namespace, move_target, run_wait
+from harness.block_devices import MODE_HANG, FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from storage_support import describe_targets, run_wait
 from support import IS_CONTROL, MIB, assert_true, run_case, wait_until, write_checkpoint
 
 SERVER_COUNT = 6

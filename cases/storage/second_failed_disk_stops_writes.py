@@ -6,7 +6,7 @@ Promises: FM1, FM8, OP9. Kind: two disk faults, one after the other.
 
 import shutil
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, retry_call, run_case, write_checkpoint
 
 SERVER_COUNT, CAPACITY_MIB, FILLED_FRACTION = 8, 64, 0.55

@@ -8,7 +8,9 @@ import contextlib
 import time
 
 import epochstore
-from storage_support import FaultyDisk, enter_mount_namespace, move_target
+from harness.block_devices import FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, assert_success, run_case, run_process, verify_checkpoint, write_checkpoint
 
 

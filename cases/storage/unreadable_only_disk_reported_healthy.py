@@ -7,7 +7,10 @@ Kind: one disk fault. In the control the disk also fails a write, at which the s
 
 import subprocess
 
-from storage_support import MODE_FAIL, FaultyDisk, assert_down_and_rebuilt, enter_mount_namespace, move_target
+from harness.block_devices import MODE_FAIL, FaultyDisk
+from harness.data_directories import move_target
+from harness.namespaces import enter_mount_namespace
+from storage_support import assert_down_and_rebuilt
 from support import IS_CONTROL, MIB, assert_success, run_case, verify_checkpoint, write_checkpoint
 
 FAULTY_SERVER = 0

@@ -8,7 +8,7 @@ Promises: UP3, FM12. Kind: one damaged file on one server.
 import os
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, describe_process, run_case
 
 TRIED_INDEXES = (0, 1, 2, 3)

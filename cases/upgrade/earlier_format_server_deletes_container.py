@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import epochstore
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_success, run_case, verify_checkpoint, write_checkpoint
 
 TRIAL_CONTAINER_COUNT = 40

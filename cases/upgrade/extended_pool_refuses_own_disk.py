@@ -11,7 +11,7 @@ import time
 
 from unverified_disk_is_read_only import list_unverified_directories
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_equal, assert_true, run_case, wait_until
 
 ADDED_SERVER_COUNT = 4

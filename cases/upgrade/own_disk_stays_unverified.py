@@ -9,7 +9,7 @@ import os
 from extended_pool_refuses_own_disk import create_extended_pool
 from unverified_disk_is_read_only import list_unverified_directories
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import MIB, assert_equal, assert_true, run_case, wait_until
 
 

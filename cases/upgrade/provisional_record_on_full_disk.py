@@ -9,7 +9,7 @@ import os
 import shutil
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case, run_process, wait_until
 
 MOVED_INDEXES = [1, 2, 3]

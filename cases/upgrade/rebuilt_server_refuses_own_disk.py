@@ -8,7 +8,7 @@ Promises: OP4, OP5. Kind: one failed server at a time, or a staggered start.
 import os
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_equal, run_case
 
 REBUILT_INDEX, SPARE_INDEX = 17, 18

@@ -11,7 +11,8 @@ import time
 
 from pool_files_on_foreign_disk import are_all_servers_up
 
-from operator_support import ServerProcesses, rotate_directories
+from harness.data_directories import rotate_directories
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_equal, assert_true, run_case, wait_until
 
 MOVED_INDEXES = [2, 3]

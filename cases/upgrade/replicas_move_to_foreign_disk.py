@@ -9,7 +9,8 @@ Promise: OP11. Kind: an operator's mistake, with no failure of a server or disk.
 import os
 import time
 
-from operator_support import ServerProcesses, rotate_directories
+from harness.data_directories import rotate_directories
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case
 
 MOVED_INDEXES = range(8)

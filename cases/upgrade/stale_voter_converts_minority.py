@@ -8,7 +8,7 @@ Promise: UP3. Kind: one server is down during an extension. It needs EPOCHSTORE_
 import os
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, assert_true, choose_free_ports, run_case
 
 TRIED_INDEXES = [0, 1, 2]

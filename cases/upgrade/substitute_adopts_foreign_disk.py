@@ -9,7 +9,8 @@ import os
 
 from unverified_disk_is_read_only import list_unverified_directories
 
-from operator_support import ServerProcesses, rotate_directories
+from harness.data_directories import rotate_directories
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_equal, assert_true, run_case, wait_until
 
 

@@ -11,7 +11,8 @@ import os
 import subprocess
 import time
 
-from operator_support import ServerProcesses, rotate_directories
+from harness.data_directories import rotate_directories
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case
 
 MOVED_INDEXES = [0, 1, 2]

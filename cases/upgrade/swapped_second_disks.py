@@ -7,7 +7,8 @@ Promise: OP11. Kind: an operator's mistake, with no failure of a server or disk.
 
 import time
 
-from operator_support import ServerProcesses, rotate_directories
+from harness.data_directories import rotate_directories
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_success, run_case, verify_checkpoint, write_checkpoint
 
 MOVED_INDEXES = [0, 1, 2]

@@ -8,7 +8,7 @@ It needs EPOCHSTORE_FORMAT_3_BINARY. Promise: OP11. Kind: an operator's mistake.
 import os
 from pathlib import Path
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import MIB, assert_equal, assert_true, describe_process, run_case, wait_until
 
 EXCLUDED_INDEX, HOST_INDEX = 2, 3

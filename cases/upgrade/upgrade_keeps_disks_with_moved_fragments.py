@@ -7,7 +7,7 @@ It needs EPOCHSTORE_FORMAT_3_BINARY. Promises: UP1, OP10. Kind: one failed serve
 import os
 import time
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import MIB, assert_true, run_case
 
 CONTENTS = "0123456789abcdef" * 4 * MIB

@@ -9,7 +9,7 @@ import shutil
 
 from unverified_disk_is_read_only import list_unverified_directories
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import MIB, assert_equal, assert_true, run_case, wait_until
 
 REPLICA_INDEX, REBUILT_INDEX = 0, 17

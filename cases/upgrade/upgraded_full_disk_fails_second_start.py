@@ -11,7 +11,7 @@ import shutil
 import time
 from pathlib import Path
 
-from operator_support import ServerProcesses
+from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, describe_process, run_case, run_process
 
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import pickle
 import signal
 
@@ -24,7 +23,7 @@ def test_container_keeps_its_setting_until_it_is_changed(local_pool: LocalPool, 
     local_pool.run_command("container", "set-compression", name, "auto")
     assert pool.container(name).compression == "auto"
     local_pool.run_command("container", "create", name + "-2", "--compression", "none", "--replicate-below", "4GiB")
-    rows = {row[0]: row for row in map(str.split, local_pool.run_command("container", "list").decode().splitlines())}
+    rows = {row[0]: row for row in map(str.split, local_pool.run_command("container", "list").stdout.splitlines())}
     assert [rows[name][2], rows[name][-1], rows[name + "-2"][-1]] == ["1h", "auto", "none"]
     with pytest.raises(epochstore.InvalidArgumentError, match="auto, none or max"):
         pool.set_compression(name, "zstd")
@@ -37,7 +36,7 @@ def test_setting_survives_a_failover_and_a_restart() -> None:
         pool = epochstore.connect(own_pool.pool_path)
         old_run = pool.container("run", create=True)
         pool.set_compression("run", "max")
-        own_pool.signal_server(json.loads(own_pool.run_command("status", "--json"))["service_leader"], signal.SIGKILL)
+        own_pool.signal_server(own_pool.get_status()["service_leader"], signal.SIGKILL)
         assert epochstore.connect(own_pool.pool_path).container("run").compression == "max"
         pool.set_compression("run", "none")
         for step, run in enumerate([old_run, pool.container("run")]):
@@ -97,9 +96,9 @@ def test_settings_decide_the_stored_bytes(local_pool: LocalPool, run: epochstore
     [info] = run.list_checkpoints()
     assert info.size_bytes is not None and info.stored_bytes is not None
     assert sum(sizes.values()) <= info.stored_bytes < sum(sizes.values()) + 50_000
-    listing = local_pool.run_command("checkpoint", "list", run.name).decode()
+    listing = local_pool.run_command("checkpoint", "list", run.name).stdout
     assert listing.split()[-1] == f"{info.size_bytes / info.stored_bytes:.2f}"
-    description = local_pool.run_command("checkpoint", "describe", run.name).decode()
+    description = local_pool.run_command("checkpoint", "describe", run.name).stdout
     rows = {row[0]: row for row in map(str.split, description.splitlines()) if row}
     assert rows["constant-none"][-4:] == ["1.00", "-,", "compression", "none"]
     assert rows["repeating-max"][-4] == f"{repeating.nbytes / sizes['repeating-max']:.2f}"

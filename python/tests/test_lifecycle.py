@@ -53,7 +53,7 @@ def small_pool() -> Iterator[LocalPool]:
 
 
 def get_pool_bytes(local_pool: LocalPool, field_name: str) -> int:
-    return json.loads(local_pool.run_command("status", "--json", is_checked=False))[field_name]
+    return json.loads(local_pool.run_command("status", "--json", check=False).stdout)[field_name]
 
 
 def open_job(local_pool: LocalPool, name: str = "run") -> epochstore.Run:

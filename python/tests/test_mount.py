@@ -28,6 +28,8 @@ import xarray
 
 import epochstore
 from epochstore.files import FileSystem
+from harness import assertions
+from harness.process_faults import pause_servers
 from local_pool import BINARY_PATH, LocalPool, start_local_pool
 
 SERVER_COUNT = 6
@@ -67,21 +69,7 @@ def mount_container(run: epochstore.Run, directory: Path, *options: str, prefix:
 
 
 def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline, "the condition is still false after timeout=60 s"
-        time.sleep(0.02)
-
-
-@contextlib.contextmanager
-def pause_servers(local_pool: LocalPool) -> Iterator[None]:
-    try:
-        for server_index in range(SERVER_COUNT):
-            local_pool.signal_server(server_index, signal.SIGSTOP)
-        yield
-    finally:
-        for server_index in range(SERVER_COUNT):
-            local_pool.signal_server(server_index, signal.SIGCONT)
+    assert assertions.wait_until(condition, 60, poll_seconds=0.02), "the condition is still false after timeout=60 s"
 
 
 @pytest.fixture
@@ -504,7 +492,7 @@ def test_mapping_without_passthrough_excludes_size_changes(run: epochstore.Run, 
         pytest.skip("this host does not permit user namespaces")
     (first / "file").write_bytes(b"contents")
     command = [*prefix, sys.executable, "-c", UNPRIVILEGED_MAPPING_SOURCE, run.pool.path, run.name, first]
-    subprocess.run(command, cwd=Path(__file__).parent, check=True)
+    subprocess.run(command, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}, check=True)
 
 
 def test_mapping_outlives_its_descriptor_and_name(first: Path) -> None:

@@ -15,8 +15,9 @@ import pytest
 
 import epochstore
 import test_mount
+from harness.process_faults import pause_servers
 from local_pool import start_local_pool
-from test_mount import CAN_UNSHARE, OTHER_NAMESPACE_PREFIX, SERVER_COUNT, mount_container, pause_servers, wait_until
+from test_mount import CAN_UNSHARE, OTHER_NAMESPACE_PREFIX, SERVER_COUNT, mount_container, wait_until
 
 pytestmark = test_mount.pytestmark
 

@@ -17,7 +17,7 @@ def test_array_reads_at_epochs_and_snapshots(run: epochstore.Run, local_pool: Lo
     snapshot = run.create_snapshot("first")
     second_epoch = array.write_many([(0, bytearray(b"abc")), (2, np.frombuffer(b"X-Y-", "u1")[::2])])
     assert first_epoch <= snapshot.epoch < second_epoch <= array.read().epoch
-    assert array.read().value == b"abXYllo" == local_pool.run_command("get", f"{run.name}/log")
+    assert array.read().value == b"abXYllo" == local_pool.run_binary_command("get", f"{run.name}/log").stdout
     assert array.read(epoch=first_epoch) == (first_epoch, b"\0\0hello")
     assert pickle.loads(pickle.dumps(array)).read(5, 4, snapshot="first") == (snapshot.epoch, b"lo\0\0")
     array.punch(1, 2)

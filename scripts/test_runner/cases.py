@@ -69,7 +69,9 @@ def list_case_jobs(case_paths: Sequence[Path], python_path: str, is_forced: bool
         return [report_missing_requirement("cases", "root, /dev/fuse, namespaces and micromamba")]
     expected_failures, resource_rows = load_expected_failures(), read_table(CASES_DIRECTORY / "resources.tsv")
     environment = {
-        "PYTHONPATH": os.pathsep.join(filter(None, [str(CASES_DIRECTORY), os.environ.get("PYTHONPATH")])),
+        "PYTHONPATH": os.pathsep.join(
+            filter(None, [str(CASES_DIRECTORY), str(ROOT_DIRECTORY), os.getenv("PYTHONPATH")])
+        ),
         "LD_LIBRARY_PATH": os.environ.get("CASE_LIBRARY_PATH", os.environ.get("LD_LIBRARY_PATH", "")),
         "PYTHONDONTWRITEBYTECODE": "1",
         "OMP_NUM_THREADS": "1",
