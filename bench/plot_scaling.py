@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Draw journal/scaling.svg from journal/scaling.csv. Needs matplotlib."""
 
 from __future__ import annotations
@@ -10,9 +9,9 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
+from bench.results import CODING_OVERHEAD
+
 JOURNAL_DIRECTORY = Path(__file__).resolve().parent.parent / "journal"
-# 16+2 coding sends 18 bytes for every 16.
-CODING_OVERHEAD = 1.125
 # The label of each plotted measurement, and the divisor that turns its bytes into user bytes.
 SERIES = {
     "tcp_fan_out_20": ("TCP, 20 servers per client / 1.125", CODING_OVERHEAD),
@@ -51,7 +50,3 @@ def main() -> None:
         axes.minorticks_off()
     server_axes.legend(loc="upper right", fontsize="small")
     figure.savefig(JOURNAL_DIRECTORY / "scaling.svg", metadata={"Date": None})
-
-
-if __name__ == "__main__":
-    main()

@@ -14,12 +14,13 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from models_pool import add_pool_options, start_model_pool
-from ranks_hosts import HostGroup, Report
-from ranks_job import build_program, start_job
-from run_ranks import WORKLOADS, build_parser, summarize_latencies
-from soak_pool import Record
-from suite_systems import BENCH_DIRECTORY, run_command
+from bench.models.pool import add_pool_options, start_model_pool
+from bench.ranks.command import build_parser, summarize_latencies
+from bench.ranks.hosts import HostGroup, Report
+from bench.ranks.job import WORKLOADS, build_program, start_job
+from bench.results import BENCH_DIRECTORY
+from harness.pool import Record
+from harness.processes import run_command
 
 JOB_ARGUMENTS = "--ranks 4 --restart-ranks 3 --variables 5 --piece-bytes 8000 --record-bytes 80 --idle-seconds 0"
 CHECKPOINT_BYTES = 4 * 5 * 8000
@@ -40,9 +41,9 @@ class RankBenchmarkTest(unittest.TestCase):
         cls.program = build_program(Path(directory.name) / "rank_checkpoint")
 
     def run_benchmark(self, arguments: str, *, is_pool_shared: bool = True) -> Record:
-        command: list[str | Path] = [sys.executable, BENCH_DIRECTORY / "run_ranks.py", "--program", self.program]
+        command: list[str | Path] = [sys.executable, BENCH_DIRECTORY / "run", "ranks", "--program", self.program]
         command += ["--pool", os.environ["EPOCHSTORE_POOL"]] if is_pool_shared else ["--limit", "none"]
-        result: Record = json.loads(run_command([*command, *f"{JOB_ARGUMENTS} {arguments}".split()]) or "{}")
+        result: Record = json.loads(run_command(*command, *f"{JOB_ARGUMENTS} {arguments}".split()) or "{}")
         return result
 
     def require_limited_links(self) -> None:
@@ -57,6 +58,12 @@ class RankBenchmarkTest(unittest.TestCase):
                 result = self.run_benchmark(f"--workload {workload} --container {workload} --attributes 2 {flags}")
                 expected_bytes = UNEVEN_CHECKPOINT_BYTES.get(workload, CHECKPOINT_BYTES)
                 self.assertEqual(result["restart"]["verified_bytes"], expected_bytes)
+
+    def test_the_sample_of_fields_is_compressed_and_read_back(self) -> None:
+        arguments = f"--servers 6 --workload columns --fields {BENCH_DIRECTORY}/fields/supercell.tar.xz --variables 24"
+        result = self.run_benchmark(f"{arguments} --piece-bytes {28 * 28 * 48 * 4}", is_pool_shared=False)
+        self.assertEqual(result["restart"]["verified_bytes"], 4 * 24 * 28 * 28 * 48 * 4)
+        self.assertLess(result["checkpoints"][0]["device_bytes_per_byte"], 1)
 
     def test_readers_retention_kill_and_degraded_restart(self) -> None:
         arguments = "--servers 6 --checkpoints 2 --keep 1 --readers 2 --attributes 1 --kill-at 0.4 --servers-down 2"
@@ -90,6 +97,16 @@ class RankBenchmarkTest(unittest.TestCase):
             result = self.run_benchmark(arguments, is_pool_shared=False)
         self.assertEqual(result["restart"]["verified_bytes"], 4 * 5 * 4 * 48 * 6 * 6)
 
+    def test_routed_hosts_restart_during_the_loss_of_a_domain(self) -> None:
+        self.require_limited_links()
+        sizes = "--servers 6 --domains 6 --server-mbit 20 --client-links 2 --ranks 4 --restart-ranks 3 --variables 2"
+        result = json.loads(
+            run_command(sys.executable, BENCH_DIRECTORY / "run", "routed", "domain-killed", *sizes.split())
+        )
+        # The bursts of the links carry under a fifth of the bytes, and the rest cannot exceed their rate.
+        for name in ("checkpoint", "restart"):
+            self.assertLess(result[name]["limit_share"], 1.5)
+
     def test_hosts_divide_the_ranks(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
@@ -106,7 +123,7 @@ class RankBenchmarkTest(unittest.TestCase):
         arguments = [*JOB_ARGUMENTS.split(), "--container", "mismatch", "--program", str(self.program)]
         with (
             self.assertRaisesRegex(RuntimeError, "a rank failed in the phase verify"),
-            start_job(build_parser().parse_args(arguments), HostGroup(0, 1, "", 60), rank_count=1) as job,
+            start_job(build_parser().parse_args(arguments), HostGroup(), rank_count=1) as job,
         ):
             for phase, step in [("connect", 1), ("open", 1), ("read", 1), ("verify", 2)]:
                 job.run_phase(phase, step)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Time the same puts and gets from C, Fortran and Python, alternately, on a new local pool.
 
 Each process writes a checkpoint of its own, then reads it with blocking and with non-blocking gets.
@@ -10,7 +9,6 @@ from __future__ import annotations
 import argparse
 import contextlib
 import itertools
-import os
 import statistics
 import sys
 import tempfile
@@ -19,9 +17,10 @@ from collections import defaultdict
 from pathlib import Path
 from subprocess import PIPE, Popen
 
-from ranks_job import list_library_flags, query_library_variable
-from soak_pool import LocalPool, print_record, start_pool
-from suite_systems import BENCH_DIRECTORY, run_command
+from bench.pool.measured_pool import MeasuredPool, start_measured_pool
+from bench.results import BENCH_DIRECTORY, print_record
+from harness.compilers import get_link_flags, query_pkg_config
+from harness.processes import run_command
 
 PLANE_KIB = 8
 PHASES = ["put", "get", "start_get"]
@@ -30,14 +29,14 @@ Command = list[str | Path]
 
 
 def build_commands(directory: Path) -> dict[str, Command]:
-    sources, flags = BENCH_DIRECTORY / "languages", list_library_flags()
-    module = Path(query_library_variable("sourcedir"), "epochstore.F90")
-    run_command(["cc", "-O2", sources / "pieces.c", *flags, "-o", directory / "c"])
-    run_command(["gfortran", "-O2", "-J", directory, module, sources / "pieces.f90", *flags, "-o", directory / "f"])
+    sources, flags = BENCH_DIRECTORY / "languages", get_link_flags()
+    module = Path(query_pkg_config("--variable=sourcedir"), "epochstore.F90")
+    run_command("cc", "-O2", sources / "pieces.c", *flags, "-o", directory / "c")
+    run_command("gfortran", "-O2", "-J", directory, module, sources / "pieces.f90", *flags, "-o", directory / "f")
     return {"c": [directory / "c"], "fortran": [directory / "f"], "python": [sys.executable, sources / "pieces.py"]}
 
 
-def time_processes(pool: LocalPool, command: Command, arguments: list[str], count: int) -> list[tuple[float, float]]:
+def time_processes(pool: MeasuredPool, command: Command, arguments: list[str], count: int) -> list[tuple[float, float]]:
     """Return the mean wall and CPU seconds of each phase, over `count` concurrent processes."""
     containers = [uuid.uuid4().hex for _ in range(count)]
     with contextlib.ExitStack() as stack:
@@ -69,9 +68,9 @@ def main() -> None:
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(dir=options.directory) as directory,
-        start_pool(Path("epochstore"), Path(directory)) as pool,
+        start_measured_pool(Path("epochstore"), Path(directory), 20) as pool,
     ):
-        os.environ.update(pool.environment)
+        pool.export_variables()
         commands = build_commands(Path(directory))
         for piece_kib in options.piece_kib:
             arguments, samples = [str(options.variables), str(piece_kib // PLANE_KIB)], defaultdict(list)
@@ -87,7 +86,3 @@ def main() -> None:
                     ms=f"{1000 * statistics.median(seconds):.1f} ({1000 * min(seconds):.1f}-{1000 * max(seconds):.1f})",
                     cpu_ms=round(1000 * statistics.median(cpu_seconds)),
                 )
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,4 @@
-// Puts one block of each variable, commits, gets the blocks back and verifies them. See ../compare_languages.py.
+// Puts one block of each variable, commits, gets the blocks back and verifies them. See compare.py.
 
 #include <epochstore.h>
 #include <err.h>

@@ -1,8 +1,7 @@
-#!/usr/bin/env python3
 """Time puts and gets from Python and from Rust on one running pool, alternately, and print a Markdown table.
 
     cargo build --release -p epochstore-python --example rust_baseline
-    bench/compare_python.py --pool DIR/pool.toml
+    bench/run python --pool DIR/pool.toml
 
 Each sample is one thread of a new process. The time of puts includes the flush. Gets wait for each piece: `get`
 allocates its result, and `get_into` reuses a buffer. `put_many` is one call with all pieces as separate extents. CPU
@@ -27,7 +26,7 @@ import numpy as np
 
 import epochstore
 
-BASELINE_PATH = Path(__file__).resolve().parents[1] / "target/release/examples/rust_baseline"
+BASELINE_PATH = Path(__file__).resolve().parents[2] / "target/release/examples/rust_baseline"
 # These two equal the constants of rust_baseline.rs.
 EXTENT_STRIDE = 16
 FILL_BYTE = 7
@@ -142,7 +141,3 @@ def main() -> None:
             rust, python = measure_case(pool, case, arguments.repeats)
             columns = map(format_comparison, zip(*rust, strict=True), zip(*python, strict=True))
             print(f"| {case.operation} | {case.piece_count} x {case.piece_bytes} | {' | '.join(columns)} |", flush=True)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Time an analyst's reads of a column-decomposed checkpoint. Prints one line of JSON per write and per query.
 
 Each query runs in one new process on restarted servers, and is verified. The queried variables, v0 (2-D) and v1 (3-D),
@@ -12,8 +11,9 @@ import os
 import sys
 from pathlib import Path
 
-from analyst_get import compute_values, parse_get
-from models_pool import ModelPool, add_pool_options, print_result, start_model_pool
+from bench.models.analyst_get import compute_values, parse_get
+from bench.models.pool import ModelPool, add_pool_options, start_model_pool
+from bench.results import print_result
 
 LEVEL_COUNT = 16
 STEP_COUNT = 10
@@ -116,7 +116,3 @@ def main() -> None:
     for rank_count in options.rank_counts:
         with start_model_pool(options) as pool:
             measure_queries(pool, options, rank_count)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Time the checkpoint and the verified restart of model-like decompositions. Prints one line of JSON per job.
 
 A case is a name from CASES, or 'WORKLOAD OPTIONS;RESTART_OPTIONS;...' with the options of models/model_job.c. Each case
@@ -7,7 +6,8 @@ gets a new pool, whose servers restart before each read.
 
 import argparse
 
-from models_pool import add_pool_options, print_result, start_model_pool
+from bench.models.pool import add_pool_options, start_model_pool
+from bench.results import print_result
 
 CASES = {
     # Ranks of production size: 2.9 GB in 400 variables and 2,200 pieces with halos. Blocking gets, then started gets.
@@ -40,7 +40,3 @@ def main() -> None:
                     pool.build_program("model_job"), *write_options, *restart_options, "model", workload
                 )
                 print_result({"case": name, "job": " ".join(restart_options) or "write"} | figures)
-
-
-if __name__ == "__main__":
-    main()

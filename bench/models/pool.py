@@ -6,18 +6,16 @@ import argparse
 import contextlib
 import json
 import os
-import signal
-import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from unittest.mock import patch
 
-from ranks_hosts import HostGroup
-from ranks_job import build_program
-from ranks_servers import Servers, subtract_counters
-from soak_pool import Record, start_pool
-from suite_systems import run_command
+from bench.ranks.hosts import HostGroup
+from bench.ranks.job import build_program
+from bench.ranks.servers import Servers, subtract_counters
+from harness.pool import LocalPool, Record
+from harness.processes import run_command
 
 
 def add_pool_options(parser: argparse.ArgumentParser) -> None:
@@ -25,11 +23,6 @@ def add_pool_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--binary", type=Path, default=Path("epochstore"))
     parser.add_argument("--directory", type=Path, help="a directory on the disk to measure")
     parser.set_defaults(hosts=1, pid_files=[], restart_command=None, timeout=600)
-
-
-def print_result(result: Record) -> None:
-    result = result | {"load_average": os.getloadavg()[0]}
-    print(json.dumps(json.loads(json.dumps(result), parse_float=lambda text: round(float(text), 4))), flush=True)
 
 
 class ModelPool:
@@ -44,7 +37,7 @@ class ModelPool:
     def measure_command(self, *arguments: object) -> Record:
         """Return the command's JSON output, with the sums of the servers' counters during its run."""
         before = self.servers.read_counters() | self.servers.read_cpu_seconds()
-        figures: Record = json.loads(run_command(list(map(str, arguments))))
+        figures: Record = json.loads(run_command(*arguments))
         after = self.servers.read_cpu_seconds() | self.servers.read_counters()
         sums = {name: sum(subtract_counters(before, after, name)) for name in after}
         sums["server_cpu_seconds"] = sums.pop("cpu_seconds")
@@ -53,11 +46,10 @@ class ModelPool:
 
 @contextlib.contextmanager
 def start_model_pool(options: argparse.Namespace) -> Iterator[ModelPool]:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated by SIGTERM"))
     with tempfile.TemporaryDirectory(prefix="models-", dir=options.directory) as name:
         directory = Path(name).resolve()
         with (
-            start_pool(options.binary, directory, "--servers", options.servers) as pool,
-            patch.dict(os.environ, pool.environment),
+            LocalPool(directory / "pool", options.servers, options.binary).run_cluster() as pool,
+            patch.dict(os.environ, pool.variables),
         ):
-            yield ModelPool(Servers(options, HostGroup(0, 1, "", options.timeout), pool), directory)
+            yield ModelPool(Servers(options, HostGroup(), pool), directory)

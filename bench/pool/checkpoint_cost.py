@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import argparse
-import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import epochstore
+from harness.pool import LocalPool
 
 
 def write_checkpoints(run: epochstore.Run, steps: range) -> None:
@@ -19,34 +19,29 @@ def write_checkpoints(run: epochstore.Run, steps: range) -> None:
             checkpoint.define("field", 512, "f8")[:] = step
 
 
-def read_server_seconds(directory: Path) -> float:
-    """Return the CPU time of the running threads of all servers."""
-    tasks = [Path("/proc", path.read_text().strip(), "task") for path in directory.glob("server-*/pid")]
-    return sum(int(path.read_text().split()[0]) for task in tasks for path in task.glob("*/schedstat")) / 1e9
-
-
-def report_cost(label: str, directory: Path, run: epochstore.Run, steps: range) -> None:
+def report_cost(label: str, local_pool: LocalPool, run: epochstore.Run, steps: range) -> None:
     """Print the milliseconds per checkpoint, once earlier aggregation has finished."""
-    subprocess.run(["epochstore", "wait", "--pool", directory / "pool.toml"], check=True, capture_output=True)
+    local_pool.run_command("wait")
+    indexes = range(local_pool.server_count)
     print(f"{label:24}", end="", flush=True)
-    before = read_server_seconds(directory), time.process_time(), time.monotonic()
+    before = sum(map(local_pool.read_cpu_seconds, indexes)), time.process_time(), time.monotonic()
     write_checkpoints(run, steps)
-    after = read_server_seconds(directory), time.process_time(), time.monotonic()
+    after = sum(map(local_pool.read_cpu_seconds, indexes)), time.process_time(), time.monotonic()
     print(*(f"{(end - start) * 1000 / len(steps):12.2f}" for start, end in zip(before, after, strict=True)), flush=True)
 
 
-def measure_pool(directory: Path, container_count: int, kept_count: int, sample_count: int) -> None:
+def measure_pool(local_pool: LocalPool, container_count: int, kept_count: int, sample_count: int) -> None:
     """Measure a new pool, one with `kept_count` checkpoints in the run, and one with `container_count` other runs."""
-    pool, steps = epochstore.connect(directory / "pool.toml"), range(sample_count)
+    pool, steps = epochstore.connect(local_pool.pool_path), range(sample_count)
     print(f"{'ms per checkpoint':24}{'server CPU':>12} {'client CPU':>12} {'elapsed':>12}")
     run = pool.container("first", create=True)
-    report_cost("new pool", directory, run, steps)
+    report_cost("new pool", local_pool, run, steps)
     write_checkpoints(run, range(sample_count, kept_count))
-    report_cost(f"{kept_count} kept checkpoints", directory, run, range(kept_count, kept_count + sample_count))
+    report_cost(f"{kept_count} kept checkpoints", local_pool, run, range(kept_count, kept_count + sample_count))
     with ThreadPoolExecutor(16) as executor:
         runs = executor.map(lambda index: pool.container(f"other-{index}", create=True), range(container_count))
         list(executor.map(lambda other: write_checkpoints(other, range(1)), runs))
-    report_cost(f"{container_count} other containers", directory, pool.container("last", create=True), steps)
+    report_cost(f"{container_count} other containers", local_pool, pool.container("last", create=True), steps)
 
 
 def main() -> None:
@@ -55,14 +50,5 @@ def main() -> None:
     for name, default in [("servers", 5), ("containers", 1000), ("kept", 1000), ("samples", 100)]:
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        try:
-            options = ["--dir", directory, "--servers", str(arguments.servers)]
-            subprocess.run(["epochstore", "cluster", "start", *options], check=True, capture_output=True)
-            measure_pool(Path(directory), arguments.containers, arguments.kept, arguments.samples)
-        finally:
-            subprocess.run(["epochstore", "cluster", "stop", "--dir", directory], check=True, capture_output=True)
-
-
-if __name__ == "__main__":
-    main()
+    with tempfile.TemporaryDirectory() as name, LocalPool(Path(name, "pool"), arguments.servers).run_cluster() as pool:
+        measure_pool(pool, arguments.containers, arguments.kept, arguments.samples)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measure a local pool's start, snapshot time, one checkpoint, its rebuild, and then the idle cost."""
 
 from __future__ import annotations
@@ -10,8 +9,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from soak_pool import MEBIBYTE, LocalPool, print_record
-from suite_systems import BENCH_DIRECTORY, GIBIBYTE, run_command
+from bench.pool.measured_pool import MeasuredPool, start_measured_pool
+from bench.results import BENCH_DIRECTORY, GIBIBYTE, MEBIBYTE, print_record
+from harness.processes import run_command
 
 # Servers release their buffers within this time after their last work.
 SETTLE_SECONDS = 12
@@ -21,19 +21,13 @@ REBUILD_POLL_SECONDS = 0.03
 REBUILD_TIMEOUT_SECONDS = 600
 
 
-def read_cpu_seconds(pool: LocalPool, index: int) -> float:
-    """Sum the scheduler's nanosecond counters, because an idle server uses less than a clock tick per sample."""
-    pid = pool.read_process_file(index, "stat").split()[0]
-    return sum(int(path.read_text().split()[0]) for path in Path("/proc", pid, "task").glob("*/schedstat")) / 1e9
-
-
-def measure_idle_cost(pool: LocalPool) -> None:
+def measure_idle_cost(pool: MeasuredPool) -> None:
     time.sleep(SETTLE_SECONDS)
-    indexes = [index for index in pool.list_server_indexes() if pool.read_process_file(index, "stat")]
-    starts = [(index, read_cpu_seconds(pool, index), time.monotonic()) for index in indexes]
+    indexes = pool.select_running_servers(range(pool.server_count))
+    starts = [(index, pool.read_cpu_seconds(index), time.monotonic()) for index in indexes]
     time.sleep(IDLE_SAMPLE_SECONDS)
     cpu_percents = [
-        100 * (read_cpu_seconds(pool, index) - cpu_seconds) / (time.monotonic() - start_time)
+        100 * (pool.read_cpu_seconds(index) - cpu_seconds) / (time.monotonic() - start_time)
         for index, cpu_seconds, start_time in starts
     ]
     anonymous_mibs = [pool.read_resident_bytes(index) / MEBIBYTE for index in indexes]
@@ -46,15 +40,16 @@ def measure_idle_cost(pool: LocalPool) -> None:
     )
 
 
-def measure_snapshots(pool: LocalPool) -> None:
+def measure_snapshots(pool: MeasuredPool) -> None:
     phases = pool.replay_rows(f"{index},0,snapshot,0,0,0,idle-{index}\n" for index in range(SNAPSHOT_COUNT))
     durations = [1000 * phase["snapshot_seconds"] for phase in phases]
     print_record("snapshot", ms=statistics.median(durations), ms_min=min(durations), ms_max=max(durations))
 
 
-def write_checkpoint(pool: LocalPool, checkpoint_size: str) -> None:
-    command: list[str | Path] = [BENCH_DIRECTORY / "make_trace.py", "--checkpoints", "1", "--bytes", checkpoint_size]
-    rows = run_command([sys.executable, *command]).splitlines(keepends=True)
+def write_checkpoint(pool: MeasuredPool, checkpoint_size: str) -> None:
+    rows = run_command(
+        sys.executable, BENCH_DIRECTORY / "run", "trace", "--checkpoints", 1, "--bytes", checkpoint_size
+    ).splitlines(keepends=True)
     map_version = pool.get_status()["map_version"]
     (phase,) = pool.replay_rows(row for row in rows if row.startswith("0,"))
     print_record(
@@ -66,9 +61,9 @@ def write_checkpoint(pool: LocalPool, checkpoint_size: str) -> None:
     )
 
 
-def measure_rebuild(pool: LocalPool) -> None:
+def measure_rebuild(pool: MeasuredPool) -> None:
     """Kill a server, and time its rebuild from the end of the grace period, which is when the first read is seen."""
-    pool.kill_servers([len(pool.list_server_indexes()) // 2])
+    pool.kill_running_servers([pool.server_count // 2])
     start_time = kill_time = time.monotonic()
     before = status = pool.get_status()
     while status["rebuilt_stripe_count"] == 0 or status["degraded_stripe_count"] > 0:
@@ -98,9 +93,9 @@ def main() -> None:
     args = parser.parse_args()
     args.data_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="pool-", dir=args.data_directory.resolve()) as directory:
-        pool = LocalPool(args.binary.resolve(), Path(directory))
-        try:
-            seconds = pool.start_servers("--servers", args.servers)
+        start_time = time.monotonic()
+        with start_measured_pool(args.binary.resolve(), Path(directory), args.servers) as pool:
+            seconds = time.monotonic() - start_time
             print_record("start", seconds=seconds, server_disk_mib=pool.sum_file_bytes() / MEBIBYTE / args.servers)
             measure_snapshots(pool)
             write_checkpoint(pool, args.bytes)
@@ -108,9 +103,3 @@ def main() -> None:
                 measure_rebuild(pool)
             if not args.skip_idle:
                 measure_idle_cost(pool)
-        finally:
-            pool.stop_servers()
-
-
-if __name__ == "__main__":
-    main()

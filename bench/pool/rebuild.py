@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measure the rebuild of a server under each client load. Needs the `epochstore` Python package."""
 
 from __future__ import annotations
@@ -7,14 +6,17 @@ import argparse
 import contextlib
 import random
 import statistics
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import epochstore
-from rebuild_links import start_linked_pool
-from soak_pool import MEBIBYTE, LocalPool, Record, print_record, start_pool
+from bench.pool.measured_pool import MeasuredPool, start_measured_pool
+from bench.results import MEBIBYTE, print_record
+from harness.pool import Record
+from harness.routed_links import Router, start_routed_pool
 
 LOADS = ["idle", "reads", "critical-reads", "writes"]
 # Smaller than the stripes of a checkpoint, so that each group of a scaled-down pool still has many.
@@ -53,7 +55,7 @@ def read_periodically(array: epochstore.ByteArray, data_bytes: int, is_finished:
     return {"read_ms": 1000 * statistics.median(durations), "read_ms_max": 1000 * max(durations)}
 
 
-def measure_rebuild(pool: LocalPool, array: epochstore.ByteArray, data_bytes: int, load: str) -> None:
+def measure_rebuild(pool: MeasuredPool, array: epochstore.ByteArray, data_bytes: int, load: str) -> None:
     """Exclude servers, and time their rebuild until one more failure is tolerated, or until the writers end."""
     status, is_critical, is_finished = pool.get_status(), load == "critical-reads", threading.Event()
     candidates = [it for it in status["servers"] if it["storage"] and it["id"] not in status["service_voters"]]
@@ -117,13 +119,17 @@ def main() -> None:
     binary, directory = args.binary.resolve(), args.directory.resolve()
     with contextlib.ExitStack() as stack:
         if args.pool:
-            pool = LocalPool(binary, directory)
-            pool.environment["EPOCHSTORE_POOL"] = args.pool
+            pool = MeasuredPool(directory, 0, binary)
+            pool.variables["EPOCHSTORE_POOL"] = args.pool
         elif args.link_mbit:
-            pool = stack.enter_context(start_linked_pool(binary, directory, args.servers, args.link_mbit))
+            directory.mkdir(parents=True, exist_ok=True)
+            parent_directory = stack.enter_context(tempfile.TemporaryDirectory(dir=directory))
+            pool = MeasuredPool(Path(parent_directory, "pool"), args.servers, binary)
+            hosts = Router(host_qdisc="bfifo limit 2m").add_hosts(args.servers, args.link_mbit)
+            stack.enter_context(start_routed_pool(pool, hosts))
         else:
-            pool = stack.enter_context(start_pool(binary, directory, "--servers", args.servers))
-        container = epochstore.connect(pool.environment["EPOCHSTORE_POOL"]).container("rebuild", create=True)
+            pool = stack.enter_context(start_measured_pool(binary, directory, args.servers))
+        container = epochstore.connect(pool.variables["EPOCHSTORE_POOL"]).container("rebuild", create=True)
         array = container.open_array("data", create=True)
         data_bytes = pool.get_status()["servers_up"] * args.mib_per_server * MEBIBYTE
         print_record("healthy", **write_data(array, 0, data_bytes))
@@ -131,7 +137,3 @@ def main() -> None:
         for load in args.loads:
             measure_rebuild(pool, array, data_bytes, load)
         verify_data(array, data_bytes)
-
-
-if __name__ == "__main__":
-    main()

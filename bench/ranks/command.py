@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Time checkpoints and a restart with one process per rank, and verify every element. Prints one JSON line per case.
 
 Needs `epochstore` on PATH and the C library in PKG_CONFIG_PATH. README.md explains the figures.
@@ -10,26 +9,24 @@ import argparse
 import bisect
 import contextlib
 import itertools
-import json
 import os
-import resource
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
-from ranks_fields import write_fields
-from ranks_hosts import HostGroup, Report
-from ranks_job import Job, build_program, start_job
-from ranks_links import BASE_PORT, LINK_FAULTS, Links
-from ranks_servers import CODING_OVERHEAD, Servers
-from soak_pool import Record, start_pool
-from suite_systems import BENCH_DIRECTORY, GIBIBYTE, measure_disk, run_command
+from bench.limits import measure_disk, measure_tcp
+from bench.ranks.fields import write_fields
+from bench.ranks.hosts import HostGroup, Report
+from bench.ranks.job import WORKLOADS, Job, add_job_options, build_program, start_job
+from bench.ranks.servers import LINK_FAULTS, Servers
+from bench.results import CODING_OVERHEAD, GIBIBYTE, print_result
+from harness.loopback_links import BASE_PORT, LoopbackLinks
+from harness.pool import LocalPool, Record
 
-WORKLOADS = ["blocks", "records", "particles", "mixed", "scattered", "staggered", "columns"]
 # 1,061,208 and 64,000 bytes are blocks with edges of 51 and 20 elements.
+LIMITED_LINKS = "--servers 36 --ranks 512 --variables 12 --piece-bytes 1061208 --restart-ranks 343 --link-mbit 200"
 CASES = {
     "large": "--servers 36 --ranks 216 --variables 36 --piece-bytes 1061208 --restart-ranks 125",
     "small": "--servers 36 --ranks 512 --variables 250 --piece-bytes 64000 --restart-ranks 343",
@@ -40,6 +37,12 @@ CASES = {
     # The main job's proportions, with a thousandth of its rates and of each rank's bytes.
     "scale-model": "--servers 20 --host-links 24 --link-mbit 200 --device-limits 23.84 --ranks 1536 "
     "--restart-ranks 1024 --workload columns --variables 20 --piece-bytes 150528",
+    "links": LIMITED_LINKS,
+    "links-slow": f"{LIMITED_LINKS} --link-fault slow",
+    "links-lossy": f"{LIMITED_LINKS} --link-fault lossy",
+    "links-silent": f"{LIMITED_LINKS} --link-fault silent --link-fault-at 0.4",
+    # With --fields, a rank has 52 x 52 columns of each field.
+    "links-columns": f"{LIMITED_LINKS} --workload columns --variables 24 --piece-bytes 519168",
     "steady": "--servers 36 --ranks 216 --variables 36 --piece-bytes 1061208 --checkpoints 6 --keep 2",
 } | {
     workload: f"--servers 36 --ranks 300 --variables 100 --piece-bytes 280000 --restart-ranks 177 --workload {workload}"
@@ -54,25 +57,15 @@ PERCENTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1}
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", help=f"sets of options, which explicit ones override: {', '.join(CASES)}")
-    add = parser.add_argument_group("job").add_argument
-    add("--workload", choices=WORKLOADS, default="blocks")
-    add("--ranks", type=int, default=64)
-    add("--variables", type=int, default=40)
-    add("--piece-bytes", type=int, default=64000, help="mean size of one rank's part of one variable")
-    add("--record-bytes", type=int, default=4000, help="size of one interleaved record")
-    add("--attributes", type=int, default=0, help="attributes per variable, set by each rank that defines it")
-    add("--root-defines", action="store_true", help="only rank 0 defines the variables")
+    add_job_options(parser)
+    add = parser.add_argument_group("run").add_argument
     add("--interleave", action="store_true", help="define each variable just before its put, with no barrier")
-    add("--fields", type=Path, metavar="DIRECTORY", help="put a model's fields instead of incompressible bytes")
-    add("--zero-copy", action="store_true", help="put with EPOCHSTORE_ZERO_COPY")
+    add("--fields", type=Path, metavar="PATH", help="put a model's fields instead of incompressible bytes")
     add("--checkpoints", type=int, default=1)
     add("--keep", type=int, default=0, help="count of checkpoints that retention keeps (default: all)")
     add("--idle-seconds", type=float, default=3, help="pause after each commit and restart, before memory is sampled")
     add("--readers", type=int, default=0, help="ranks that read a quarter of the previous checkpoint during each one")
     add("--kill-at", type=float, metavar="FRACTION", help="kill a server at this fraction of the last checkpoint")
-    add("--restart-ranks", type=int, help="ranks of the restart, or 0 for no restart (default: --ranks)")
-    add("--container", default="rank-checkpoint")
-    add("--timeout", type=int, default=600, help="seconds for one phase")
     add("--binary", type=Path, default=Path("epochstore"))
     add("--program", type=Path, help="the rank program, which is compiled to this path unless it exists")
     add = parser.add_argument_group("a new pool on this host").add_argument
@@ -99,7 +92,6 @@ def build_parser() -> argparse.ArgumentParser:
     add("--client-hosts", type=int, help="only the first hosts run ranks (default: all)")
     add("--pid-files", type=Path, nargs="*", default=[], help="of this host's servers; --kill-at kills the last host's")
     add("--restart-command", help="a shell command that restarts this host's servers before the reads")
-    parser.set_defaults(fields_path="")
     return parser
 
 
@@ -212,7 +204,7 @@ def measure_restart(options: argparse.Namespace, servers: Servers, down_count: i
     servers.restart_servers(down_count)
     figures: Record = {}
     with start_job(options, servers.hosts, options.restart_ranks) as job:
-        with servers.measure_usage("read", job.run_phase("idle").sums["bytes"], figures):
+        with servers.measure_usage("read", job.byte_count, figures):
             phases = {name: job.run_phase(name, options.checkpoints) for name in ("connect", "open", "read")}
         figures["verified_bytes"] = job.run_phase("verify", options.checkpoints).sums["bytes"]
         return summarize_phases(phases, measure_idle_and_close(options, job)) | figures
@@ -220,21 +212,24 @@ def measure_restart(options: argparse.Namespace, servers: Servers, down_count: i
 
 def measure_job(options: argparse.Namespace, directory: Path) -> Record:
     hosts = HostGroup(options.host_index, options.hosts, options.coordinator, options.timeout)
-    cluster_arguments = ["--servers", options.servers, *options.cluster_arguments.split()]
-    links = Links(options) if options.link_mbit else None
+    cluster_arguments, queue_kib = options.cluster_arguments.split(), None if options.lossless else options.queue_kib
+    links = (
+        LoopbackLinks(options.servers, options.host_links, options.link_mbit, queue_kib) if options.link_mbit else None
+    )
     cluster_arguments += ["--base-port", BASE_PORT] if links else []
     if options.discard_writes:
         os.environ["EPOCHSTORE_DISCARD_WRITES"] = options.discard_writes
     if options.device_limits:
         os.environ["EPOCHSTORE_DEVICE_LIMITS"] = options.device_limits
     with contextlib.ExitStack() as stack:
-        pool = None if options.pool else stack.enter_context(start_pool(options.binary, directory, *cluster_arguments))
-        os.environ.update(pool.environment if pool else {"EPOCHSTORE_POOL": str(options.pool)})
+        pool = None if options.pool else LocalPool(directory / "pool", options.servers, options.binary)
+        os.environ["EPOCHSTORE_POOL"] = str(pool.pool_path if pool else options.pool)
         if pool:
+            stack.enter_context(pool.run_cluster(*cluster_arguments))
             pool.run_command("container", "create", options.container, *options.container_arguments.split())
         servers = Servers(options, hosts, pool, links)
         if pool and options.link_fault == "silent":
-            stack.callback(pool.kill_servers, [servers.victim_index])
+            stack.callback(pool.kill_running_servers, [servers.victim_index])
         with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
             result: Record = {"connect_seconds": writers.run_phase("connect").maxima["seconds"]}
             steps = range(1, options.checkpoints + 1)
@@ -257,11 +252,7 @@ def measure_limit(options: argparse.Namespace, directory: Path) -> dict[str, flo
         disk = measure_disk(directory)
         return {name: rate / (1 if name == "read" else CODING_OVERHEAD) for name, rate in disk.items()}
     if options.limit == "tcp":
-        program, core_count = directory / "tcp_limit", min(64, max(2, os.cpu_count() or 2))
-        run_command(["cc", "-O2", "-pthread", BENCH_DIRECTORY / "tcp_limit.c", "-lisal", "-o", program])
-        server_count = max(1, core_count * 3 // 8)
-        output = run_command([program, str(server_count), str(core_count - server_count), "64"])
-        return {"tcp": json.loads(output)["gib_per_second"]}
+        return {"tcp": measure_tcp(directory)}
     return {}
 
 
@@ -290,19 +281,9 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
 
 
 def main() -> None:
-    # Host 0 has one socket per host, and a rank up to one per server.
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cases = [(case, parse_options(case)) for case in build_parser().parse_args().cases or [""]]
     for case, options in cases:
         with tempfile.TemporaryDirectory(prefix="ranks-", dir=options.directory) as directory:
-            try:
-                result = {"case": case or options.workload} | measure_case(options, Path(directory).resolve())
-            except (RuntimeError, OSError, subprocess.SubprocessError) as error:
-                sys.exit(f"error on host {options.host_index}: {error}")
+            result = {"case": case or options.workload} | measure_case(options, Path(directory).resolve())
         if options.host_index == 0:
-            rounded = json.loads(json.dumps(result), parse_float=lambda text: float(f"{float(text):.4g}"))
-            print(json.dumps(rounded), flush=True)
-
-
-if __name__ == "__main__":
-    main()
+            print_result(result)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import shutil
 import struct
 from pathlib import Path
 
@@ -10,7 +11,13 @@ ELEMENT_BYTES = 4
 
 
 def write_fields(input_directory: Path, output_path: Path) -> None:
-    """Write each float32 volume of each time below `input_directory`, cropped to their common shape."""
+    """Write each float32 volume of each time below `input_directory`, cropped to their common shape.
+
+    If that path is an archive, it is first unpacked beside `output_path`.
+    """
+    if input_directory.is_file():
+        archive_path, input_directory = input_directory, output_path.with_suffix(".unpacked")
+        shutil.unpack_archive(archive_path, input_directory)
     index_paths = sorted(input_directory.rglob("index.json"))
     variables = json.loads(index_paths[0].read_text())["variables"] if index_paths else []
     volumes = [variable for variable in variables if len(variable["shape"]) == 3 and variable["type"] == "float32"]

@@ -1,15 +1,12 @@
-#!/usr/bin/env python3
 """Compare the main job on pools whose servers each hold the index of one, or of many, full-size checkpoints.
 
-Takes the options of run_ranks.py, and prints one JSON line per checkpoint and per comparison. README.md has the build.
+Takes the options of `bench/run ranks`, and prints one JSON line per checkpoint and per comparison.
 """
 
 from __future__ import annotations
 
 import argparse
 import collections
-import os
-import signal
 import statistics
 import subprocess
 import tempfile
@@ -18,11 +15,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ranks_hosts import HostGroup
-from ranks_job import Job, build_program, start_job
-from ranks_servers import Servers
-from run_ranks import build_parser, measure_checkpoint
-from soak_pool import LocalPool, print_record, start_pool
+from bench.pool.measured_pool import MeasuredPool, start_measured_pool
+from bench.ranks.command import build_parser, measure_checkpoint
+from bench.ranks.hosts import HostGroup
+from bench.ranks.job import Job, build_program, start_job
+from bench.ranks.servers import Servers
+from bench.results import print_record
 
 # A sixth of 256 GB, which is a production server's default.
 INDEX_MEMORY = "40GiB"
@@ -43,13 +41,13 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def wait_for_recovery(pool: LocalPool, index: int, log_offset: int) -> None:
+def wait_for_recovery(pool: MeasuredPool, index: int, log_offset: int) -> None:
     """Wait until the server has loaded its indexes, and is about to register."""
     while b"listening" not in (pool.get_server_directory(index) / "log").read_bytes()[log_offset:]:
         time.sleep(0.01)
 
 
-def prepare_cases(options: argparse.Namespace, pool: LocalPool, victim: int, snapshot: str | None) -> Iterator[str]:
+def prepare_cases(options: argparse.Namespace, pool: MeasuredPool, victim: int, snapshot: str | None) -> Iterator[str]:
     """Yield the name of each case when its checkpoint is to begin."""
     yield "healthy"
     if snapshot:
@@ -73,12 +71,12 @@ def read_longest_wait(probe: subprocess.Popen[str]) -> float:
 
 
 def run_rounds(
-    options: argparse.Namespace, pool: LocalPool, servers: Servers, writers: Job, retained_count: int
+    options: argparse.Namespace, pool: MeasuredPool, servers: Servers, writers: Job, retained_count: int
 ) -> Iterator[tuple[str, float]]:
     """Yield the case and the seconds of each checkpoint. The first, which opens the connections, does not count."""
     step = 1
     measure_checkpoint(options, servers, writers, step)
-    command = [options.tool, "probe", pool.environment["EPOCHSTORE_POOL"]]
+    command = [options.tool, "probe", pool.pool_path]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as probe:
         for round_index in range(options.rounds):
             # Real checkpoints are 15 minutes apart, so this work of the previous round would have ended.
@@ -104,17 +102,17 @@ def run_rounds(
 
 def measure_pool(options: argparse.Namespace, directory: Path, retained_count: int) -> Iterator[tuple[str, float]]:
     # One group per server, as at full scale.
-    with start_pool(options.binary, directory, "--servers", options.servers, "--groups", options.servers) as pool:
-        os.environ.update(pool.environment)
+    with start_measured_pool(options.binary, directory, options.servers, "--groups", options.servers) as pool:
+        pool.export_variables()
         pool.run_command("container", "create", options.container)
         arguments = [pool.directory, options.container, str(retained_count), options.cache or directory]
         subprocess.run([options.tool, "fill", *arguments], check=True)
-        pool.environment["EPOCHSTORE_INDEX_MEMORY"] = INDEX_MEMORY
+        pool.variables["EPOCHSTORE_INDEX_MEMORY"] = INDEX_MEMORY
         if options.device_limits:
-            pool.environment["EPOCHSTORE_DEVICE_LIMITS"] = options.device_limits
-        print_record("start", retained=retained_count, seconds=pool.start_servers("--timeout", options.timeout))
+            pool.variables["EPOCHSTORE_DEVICE_LIMITS"] = options.device_limits
+        print_record("start", retained=retained_count, seconds=pool.time_start("--timeout", options.timeout))
         pool.print_usage("usage", retained=retained_count)
-        hosts = HostGroup(0, 1, "", options.timeout)
+        hosts = HostGroup()
         with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
             writers.run_phase("connect")
             yield from run_rounds(options, pool, Servers(options, hosts, pool), writers, retained_count)
@@ -123,8 +121,6 @@ def measure_pool(options: argparse.Namespace, directory: Path, retained_count: i
 
 def main() -> None:
     options, times = parse_options(), collections.defaultdict[tuple[int, str], list[float]](list)
-    # The servers outlive this process unless it stops them.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="full-pool-", dir=options.directory) as name:
         directory = Path(name).resolve()
         options.program = build_program(directory / "rank_checkpoint")
@@ -137,7 +133,3 @@ def main() -> None:
         if retained_count != baseline:
             ratio = statistics.median(samples) / statistics.median(times[baseline, case])
             print_record("ratio", case=case, retained=retained_count, median_over_baseline=ratio)
-
-
-if __name__ == "__main__":
-    main()

@@ -6,7 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-// Equals FIRST_HOST_ADDRESS in ranks_links.py.
+// Equals FIRST_HOST_ADDRESS in harness/loopback_links.py.
 enum { FIRST_HOST_ADDRESS = 10 << 24 | 1 << 16 | 1 };
 
 static struct sockaddr_in source;

@@ -1,4 +1,4 @@
-// Gives the ranks of each modelled client host a source address, by which ranks_links.py selects the host's link.
+// Gives the ranks of each modelled client host a source address, by which LoopbackLinks selects the host's link.
 
 #ifndef HOST_ADDRESS_H
 #define HOST_ADDRESS_H

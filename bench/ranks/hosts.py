@@ -38,7 +38,7 @@ def connect_with_retries(address: tuple[str, int], timeout_seconds: float) -> so
 class HostGroup:
     """Host 0 listens on `coordinator`, and each other host keeps one connection to it."""
 
-    def __init__(self, index: int, count: int, coordinator: str, timeout_seconds: float) -> None:
+    def __init__(self, index: int = 0, count: int = 1, coordinator: str = "", timeout_seconds: float = 0) -> None:
         self.index = index
         connections = []
         if count > 1:

@@ -4,58 +4,81 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import itertools
 import json
 import select
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from ranks_hosts import HostGroup, Report
-from suite_systems import BENCH_DIRECTORY, run_command
+from bench.ranks.hosts import HostGroup, Report
+from bench.results import BENCH_DIRECTORY
+from harness.compilers import get_link_flags
+from harness.processes import run_command
+
+WORKLOADS = ["blocks", "records", "particles", "mixed", "scattered", "staggered", "columns"]
 
 
-def query_library_variable(name: str) -> str:
-    return run_command(["pkg-config", f"--variable={name}", "epochstore"]).strip()
-
-
-def list_library_flags() -> list[str]:
-    """Return the flags that compile and link against the library that pkg-config finds."""
-    flags = run_command(["pkg-config", "--cflags", "--libs", "epochstore"]).split()
-    return [*flags, f"-Wl,-rpath,{query_library_variable('libdir')}"]
+def add_job_options(parser: argparse.ArgumentParser) -> None:
+    """Add the options that `start_job` reads."""
+    add = parser.add_argument_group("job").add_argument
+    add("--workload", choices=WORKLOADS, default="blocks")
+    add("--ranks", type=int, default=64)
+    add("--variables", type=int, default=40)
+    add("--piece-bytes", type=int, default=64000, help="mean size of one rank's part of one variable")
+    add("--record-bytes", type=int, default=4000, help="size of one interleaved record")
+    add("--attributes", type=int, default=0, help="attributes per variable, set by each rank that defines it")
+    add("--root-defines", action="store_true", help="only rank 0 defines the variables")
+    add("--zero-copy", action="store_true", help="put with EPOCHSTORE_ZERO_COPY")
+    add("--restart-ranks", type=int, help="ranks of the restart, or 0 for no restart (default: --ranks)")
+    add("--container", default="rank-checkpoint")
+    add("--timeout", type=int, default=600, help="seconds for one phase")
+    parser.set_defaults(fields_path="", host_links=0, hosts=1, client_hosts=None)
 
 
 def build_program(path: Path, source_pattern: str = "ranks/*.c", *extra_flags: str) -> Path:
-    flags = [*list_library_flags(), "-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-lm", *extra_flags]
-    run_command(["cc", *sorted(BENCH_DIRECTORY.glob(source_pattern)), *flags, "-o", path])
+    flags = [*get_link_flags(), "-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-lm", *extra_flags]
+    run_command("cc", *sorted(BENCH_DIRECTORY.glob(source_pattern)), *flags, "-o", path)
     return path
 
 
 class Job:
-    """Every host calls the same methods in the same order. `process` is None on a host without ranks."""
+    """Every host calls the same methods in the same order. Each of `processes` forks some of this host's ranks."""
 
-    def __init__(self, hosts: HostGroup, process: subprocess.Popen[str] | None, timeout_seconds: float) -> None:
+    def __init__(self, hosts: HostGroup, processes: list[subprocess.Popen[str]], timeout_seconds: float) -> None:
         self.hosts = hosts
-        self.process = process
+        self.processes = processes
         self.timeout_seconds = timeout_seconds
         self.handle = ""
         self.phase = ""
+        # The first phase ends when every host has forked its ranks and allocated their payloads.
+        self.byte_count = self.run_phase("idle").sums["bytes"]
 
     def start_phase(self, phase: str, step: int) -> None:
         self.phase = phase
-        if self.process:
-            print(phase, step, self.handle, file=self.process.stdin, flush=True)
+        for process in self.processes:
+            print(phase, step, self.handle, file=process.stdin, flush=True)
+
+    def receive_report(self, process: subprocess.Popen[str], deadline: float) -> Report:
+        assert process.stdout
+        poller = select.poll()
+        poller.register(process.stdout, select.POLLIN)
+        if not poller.poll(1000 * max(0, deadline - time.monotonic())):
+            raise RuntimeError(f"the phase {self.phase} did not end within {self.timeout_seconds} s")
+        if not (line := process.stdout.readline()):
+            raise RuntimeError(f"a rank failed in the phase {self.phase}")
+        report = Report(**json.loads(line))
+        # Its maximum gives the fastest process.
+        report.maxima["negated_seconds"] = -report.maxima["seconds"]
+        return report
 
     def finish_phase(self) -> Report:
         """Wait for the ranks of all hosts."""
-        report = Report()
-        if self.process and self.process.stdout:
-            poller = select.poll()
-            poller.register(self.process.stdout, select.POLLIN)
-            if not poller.poll(1000 * self.timeout_seconds):
-                raise RuntimeError(f"the phase {self.phase} did not end within {self.timeout_seconds} s")
-            if not (line := self.process.stdout.readline()):
-                raise RuntimeError(f"a rank failed in the phase {self.phase}")
-            report = Report(**json.loads(line))
+        deadline = time.monotonic() + self.timeout_seconds
+        report, *other_reports = [self.receive_report(process, deadline) for process in self.processes] or [Report()]
+        for other_report in other_reports:
+            report.merge_report(other_report)
         report = self.hosts.reduce_reports(report)
         self.handle = report.handle
         return report
@@ -66,8 +89,17 @@ class Job:
 
 
 @contextlib.contextmanager
-def start_job(options: argparse.Namespace, hosts: HostGroup, rank_count: int, **overrides: int) -> Iterator[Job]:
-    """Start this host's share of `rank_count` ranks. `overrides` replace arguments of the program."""
+def start_job(
+    options: argparse.Namespace,
+    hosts: HostGroup,
+    rank_count: int,
+    command_prefixes: Sequence[Sequence[str]] = ((),),
+    **overrides: int | str,
+) -> Iterator[Job]:
+    """Start this host's share of `rank_count` ranks, in equal parts under each of `command_prefixes`.
+
+    `overrides` replace arguments of the program.
+    """
     host_count = options.client_hosts or options.hosts
     first_rank, end_rank = (
         min(rank_count, -(-rank_count * index // host_count)) for index in (hosts.index, hosts.index + 1)
@@ -77,8 +109,6 @@ def start_job(options: argparse.Namespace, hosts: HostGroup, rank_count: int, **
         "workload": options.workload,
         "writer_count": options.ranks,
         "rank_count": rank_count,
-        "first_rank": first_rank,
-        "process_count": end_rank - first_rank,
         "piece_bytes": options.piece_bytes,
         "record_bytes": options.record_bytes,
         "variable_count": options.variables,
@@ -90,16 +120,17 @@ def start_job(options: argparse.Namespace, hosts: HostGroup, rank_count: int, **
         "is_zero_copy": int(options.zero_copy),
     } | overrides
     with contextlib.ExitStack() as stack:
-        process = None
-        if end_rank > first_rank:
-            command = [options.program, *(f"{name}={value}" for name, value in arguments.items())]
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-            stack.enter_context(process)
-            stack.callback(process.kill)
-        job = Job(hosts, process, options.timeout)
-        # The first phase ends when every host has forked its ranks and allocated their payloads.
-        job.run_phase("idle")
+        processes, part_count = [], len(command_prefixes)
+        bounds = [first_rank + (end_rank - first_rank) * index // part_count for index in range(part_count + 1)]
+        for prefix, (start, end) in zip(command_prefixes, itertools.pairwise(bounds), strict=True):
+            if end > start:
+                arguments |= {"first_rank": start, "process_count": end - start}
+                command = [*prefix, options.program, *(f"{name}={value}" for name, value in arguments.items())]
+                process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+                processes.append(stack.enter_context(process))
+                stack.callback(process.kill)
+        job = Job(hosts, processes, options.timeout)
         yield job
         job.run_phase("disconnect")
-        if process:
+        for process in processes:
             process.communicate(timeout=options.timeout)

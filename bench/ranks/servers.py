@@ -15,15 +15,19 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ranks_hosts import HostGroup, Report
-from ranks_links import Links
-from soak_pool import LocalPool, Record
-from suite_systems import run_command
+from bench.ranks.hosts import HostGroup, Report
+from bench.results import CODING_OVERHEAD
+from harness.loopback_links import BASE_PORT, LoopbackLinks
+from harness.packet_filters import list_loss_matches, replace_table
+from harness.pool import LocalPool, Record
+from harness.processes import read_cpu_seconds, run_command
 
-CODING_OVERHEAD = 1.125
 SCRAPE_TIMEOUT_SECONDS = 5
 SCRAPE_THREAD_COUNT = 32
 FAULT_POLL_SECONDS = 0.01
+LINK_FAULTS = ["slow", "lossy", "silent"]
+SLOW_RATE_DIVISOR = 4
+LOSS_PERCENT = 15
 
 # The value of each counter, by its name and then by server id or process id.
 Counters = dict[str, dict[int, float]]
@@ -70,7 +74,11 @@ class Servers:
     """A pool that this host started (`local_pool`), or an existing one. EPOCHSTORE_POOL names its pool file."""
 
     def __init__(
-        self, options: argparse.Namespace, hosts: HostGroup, local_pool: LocalPool | None, links: Links | None = None
+        self,
+        options: argparse.Namespace,
+        hosts: HostGroup,
+        local_pool: LocalPool | None,
+        links: LoopbackLinks | None = None,
     ) -> None:
         self.options = options
         self.hosts = hosts
@@ -85,17 +93,16 @@ class Servers:
             self.victim_pid_paths = [self.pid_paths[self.victim_index]]
 
     def list_responding_servers(self) -> list[Record]:
-        status = json.loads(run_command([self.options.binary, "status", "--json", "--servers"]))
+        status = json.loads(run_command(self.options.binary, "status", "--json", "--servers"))
         return [server for server in status["servers"] if server.get("storage")]
 
     def read_cpu_seconds(self) -> Counters:
         """Sample the running servers of this host."""
         seconds = {}
         for path in self.pid_paths:
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            with contextlib.suppress(OSError):
                 pid = int(path.read_text())
-                ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-                seconds[pid] = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+                seconds[pid] = read_cpu_seconds(pid)
         return {"cpu_seconds": seconds}
 
     def read_counters(self) -> Counters:
@@ -124,11 +131,18 @@ class Servers:
 
     def inject_fault(self) -> None:
         """Apply --link-fault to the victim, or else send SIGKILL."""
-        if self.links and self.local_pool and self.options.link_fault:
-            self.links.inject_fault(self.local_pool, self.victim_index)
-            return
-        for path in self.victim_pid_paths:
-            os.kill(int(path.read_text()), signal.SIGKILL)
+        fault = self.options.link_fault
+        if not (self.links and self.local_pool and fault):
+            for path in self.victim_pid_paths:
+                os.kill(int(path.read_text()), signal.SIGKILL)
+        elif fault == "slow":
+            self.links.set_server_rate(self.victim_index, self.options.link_mbit / SLOW_RATE_DIVISOR)
+        else:
+            if fault == "silent":
+                # The signal also silences the connections that the server has opened.
+                self.local_pool.signal_server(self.victim_index, signal.SIGSTOP)
+            matches = list_loss_matches(BASE_PORT + self.victim_index, LOSS_PERCENT if fault == "lossy" else 100)
+            replace_table("faults", input=[f"{match} drop" for match in matches])
 
     @contextlib.contextmanager
     def inject_fault_at(self, fraction: float, byte_count: float, figures: Record) -> Iterator[None]:
@@ -176,4 +190,4 @@ class Servers:
         is_restarted = bool(self.local_pool or self.options.restart_command)
         restart_count = self.hosts.reduce_reports(Report({"count": is_restarted})).sums["count"]
         if restart_count and self.hosts.index == 0 and not down_count:
-            run_command([self.options.binary, "wait", "--all-up", "--timeout", str(self.options.timeout)])
+            run_command(self.options.binary, "wait", "--all-up", "--timeout", str(self.options.timeout))

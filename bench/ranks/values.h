@@ -8,7 +8,7 @@
 
 #include "workload.h"
 
-// Selects the fields in the file that ranks_fields.py has written to `path`, or hashes if `path` is empty.
+// Selects the fields in the file that fields.py has written to `path`, or hashes if `path` is empty.
 void select_values(const char *path);
 
 const char *get_data_type(void);

@@ -28,8 +28,9 @@ class Case:
 
     rows: tuple[Row, ...]
     trace_arguments: str = ""
-    trace_generator: str = "make_trace.py"
-    cluster_arguments: str = "--servers 36"
+    trace_generator: str = "trace"
+    server_count: int = 36
+    cluster_arguments: str = ""
     container_arguments: str = ""
     replay_arguments: str = ""
     is_ceph_comparable: bool = False
@@ -38,21 +39,21 @@ class Case:
 
 
 def make_checkpoint_case(
-    name: str, trace_arguments: str = "", replay_arguments: str = "", cluster_arguments: str = "--servers 36"
+    name: str, trace_arguments: str = "", replay_arguments: str = "", server_count: int = 36
 ) -> Case:
     """Return a case that writes one checkpoint and reads it back. Ceph can replay it if only the trace is special."""
     return Case(
         rows=(Row(name, (0,)), Row(f"{name} restart", (1,), "read")),
         trace_arguments=f"--checkpoints 1 {trace_arguments}",
-        cluster_arguments=cluster_arguments,
+        server_count=server_count,
         replay_arguments=replay_arguments,
-        is_ceph_comparable=not replay_arguments and cluster_arguments == "--servers 36",
+        is_ceph_comparable=not replay_arguments and server_count == 36,
     )
 
 
 def make_irregular_case(name: str, trace_arguments: str) -> Case:
     rows = (Row(name, (0,)), Row(f"{name} restart", (1,), "read"))
-    return Case(rows, trace_arguments, trace_generator="make_irregular_trace.py")
+    return Case(rows, trace_arguments, trace_generator="irregular-trace")
 
 
 def make_target_case(name: str, target_count: int) -> Case:
@@ -60,7 +61,8 @@ def make_target_case(name: str, target_count: int) -> Case:
     return Case(
         rows=(Row(name, (0,), coding_overhead=5 / 3),),
         trace_arguments="--checkpoints 1 --bytes 4GiB",
-        cluster_arguments=f"--servers 5 --targets {target_count}",
+        server_count=5,
+        cluster_arguments=f"--targets {target_count}",
         server_core_count=5 * target_count,
     )
 
@@ -112,8 +114,6 @@ CASES: dict[str, Case] = {
     "uneven-ranks": make_irregular_case("uneven-ranks", "--rank-skew 1"),
     "many-arrays": make_irregular_case("many-arrays", "--arrays 5000"),
     "hot-array": make_irregular_case("hot-array", "--arrays 1 --hot-bytes 64MiB"),
-    "servers-1000": make_checkpoint_case("servers-1000", cluster_arguments="--servers 1000"),
-    "ranks-40000": make_checkpoint_case(
-        "ranks-40000", "--ranks 40000 --max-piece 512KiB", cluster_arguments="--servers 512"
-    ),
+    "servers-1000": make_checkpoint_case("servers-1000", server_count=1000),
+    "ranks-40000": make_checkpoint_case("ranks-40000", "--ranks 40000 --max-piece 512KiB", server_count=512),
 }

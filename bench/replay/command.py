@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Run the single-machine benchmark table, and write it as JSON, Markdown and a plot. README.md has examples."""
 
 from __future__ import annotations
@@ -12,9 +11,11 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from suite_cases import CASES
-from suite_report import Sample, compute_sample, format_table, plot_samples
-from suite_systems import BENCH_DIRECTORY, Ceph, Epochstore, measure_disk, write_trace
+from bench.limits import measure_disk
+from bench.replay.cases import CASES
+from bench.replay.report import Sample, compute_sample, format_table, plot_samples
+from bench.replay.systems import Ceph, Epochstore, write_trace
+from bench.results import BENCH_DIRECTORY
 
 REPOSITORY_DIRECTORY = BENCH_DIRECTORY.parent
 
@@ -91,13 +92,7 @@ def main() -> None:
             for sample in run_cases(args, Path(directory)):
                 print(sample.format_line(), flush=True)
                 samples.append(sample)
-    except (RuntimeError, OSError) as error:
-        sys.exit(f"error: {error}")
     finally:
         if samples:
             write_results(samples, args.output_directory)
             print(f"results are in {args.output_directory}", file=sys.stderr)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Write a checkpoint trace with irregular pieces, ranks or arrays to stdout. README.md describes the patterns."""
 
 from __future__ import annotations
@@ -9,7 +8,15 @@ import math
 import random
 from collections.abc import Iterator
 
-from make_trace import Extent, Row, compute_zipf_weights, create_parser, parse_arguments, parse_size, print_trace
+from bench.replay.trace import (
+    Extent,
+    Row,
+    compute_zipf_weights,
+    create_parser,
+    parse_arguments,
+    parse_size,
+    print_trace,
+)
 
 SNAPSHOT_NAME = "checkpoint-0"
 
@@ -60,7 +67,3 @@ def main() -> None:
     parser.add_argument("--hot-bytes", type=parse_size, help="overlap all writes within this prefix of each array")
     parser.add_argument("--read-piece", type=parse_size, default="4MiB", help="length of the reads of the restart")
     print_trace(generate_rows(parse_arguments(parser, arrays=1)))
-
-
-if __name__ == "__main__":
-    main()

@@ -7,8 +7,9 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-from suite_cases import Row
-from suite_systems import GIBIBYTE, Phase
+from bench.replay.cases import Row
+from bench.replay.systems import Phase
+from bench.results import GIBIBYTE
 
 
 @dataclass(frozen=True)

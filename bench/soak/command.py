@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Run the long-running scenarios of docs/operations/aggregation.md on local pools, and print one JSON line per result.
 
 A failed operation or a wrong byte ends the run with an error. The figures are printed, not asserted.
@@ -9,11 +8,11 @@ from __future__ import annotations
 import argparse
 from pathlib import Path
 
-from make_trace import parse_size
-from soak_damage import run_damage
-from soak_extents import run_extents, run_hidden, run_memory, run_pressure
-from soak_pool import print_record
-from soak_space import run_full, run_rotation
+from bench.replay.trace import parse_size
+from bench.results import BENCH_DIRECTORY, print_record
+from bench.soak.damage import run_damage
+from bench.soak.extents import run_extents, run_hidden, run_memory, run_pressure
+from bench.soak.space import run_full, run_rotation
 
 SCENARIOS = {
     "extents": run_extents,
@@ -24,7 +23,7 @@ SCENARIOS = {
     "full": run_full,
     "damage": run_damage,
 }
-DEFAULT_BINARY = Path(__file__).resolve().parent.parent / "target/release/epochstore"
+DEFAULT_BINARY = BENCH_DIRECTORY.parent / "target/release/epochstore"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -59,7 +58,3 @@ def main() -> None:
     for name in arguments.scenarios or SCENARIOS:
         print_record("started", scenario=name)
         SCENARIOS[name](arguments)
-
-
-if __name__ == "__main__":
-    main()

@@ -11,7 +11,8 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from soak_pool import MEBIBYTE, LocalPool, print_record, start_pool
+from bench.pool.measured_pool import MeasuredPool, start_measured_pool
+from bench.results import MEBIBYTE, print_record
 
 SERVER_COUNT = 8
 BLOCK_BYTES = 4096
@@ -86,21 +87,21 @@ DAMAGES: list[Damage] = [
 ]
 
 
-def damage_servers(rng: random.Random, pool: LocalPool, victims: Sequence[int], damage: Damage) -> None:
+def damage_servers(rng: random.Random, pool: MeasuredPool, victims: Sequence[int], damage: Damage) -> None:
     """Damage all or a random half of the victims' files. Running victims are paused, so that no file is deleted."""
-    pool.signal_servers(victims, signal.SIGSTOP)
+    pool.signal_servers(pool.select_running_servers(victims), signal.SIGSTOP)
     try:
         directories = [pool.get_server_directory(victim) / "data" for victim in victims]
         paths = sorted(path for directory in directories for path in directory.rglob("*") if path.is_file())
         damage(rng, rng.sample(paths, len(paths) // rng.choice([1, 1, 2])))
     finally:
-        pool.signal_servers(victims, signal.SIGCONT)
+        pool.signal_servers(pool.select_running_servers(victims), signal.SIGCONT)
 
 
 class DamageTest:
     """A pool with one array whose contents are known."""
 
-    def __init__(self, pool: LocalPool, seed: int) -> None:
+    def __init__(self, pool: MeasuredPool, seed: int) -> None:
         self.pool, self.rng = pool, random.Random(seed)
         self.expected = bytearray(48 * MEBIBYTE)
         pool.run_command("container", "create", "soak", "--history-window", 1)
@@ -114,7 +115,7 @@ class DamageTest:
 
     def verify_array(self, may_fail: bool = False) -> bool:
         """Return whether the read succeeded. Even a failed one must return a prefix of the array."""
-        result = self.pool.try_command("get", "soak/field")
+        result = self.pool.run_binary_command("get", "soak/field")
         if result.returncode and not may_fail:
             raise RuntimeError(f"get failed: {result.stderr!r}")
         if result.stdout != (self.expected[: len(result.stdout)] if result.returncode else self.expected):
@@ -128,7 +129,7 @@ class DamageTest:
         victims.append(self.rng.choice([index for index in range(SERVER_COUNT) if index not in victims]))
         print_record("damaging", damage=damage.__name__, is_running=is_running, repair=repair, victims=str(victims))
         if not is_running:
-            pool.kill_servers(victims)
+            pool.kill_running_servers(victims)
         damage_servers(self.rng, pool, victims, damage)
         pool.start_servers()
         self.verify_array()
@@ -140,7 +141,7 @@ class DamageTest:
         pool.wait_until_settled()
         # The repair is complete only if the victims can restart from their files and stand in for two other servers.
         others = self.rng.sample([index for index in range(SERVER_COUNT) if index not in victims], 2)
-        pool.kill_servers(range(SERVER_COUNT))
+        pool.kill_running_servers(range(SERVER_COUNT))
         pool.start_servers("--skip", ",".join(map(str, others)))
         self.verify_array()
         pool.start_servers()
@@ -150,8 +151,8 @@ class DamageTest:
 
 def run_damage(arguments: argparse.Namespace) -> None:
     """Every kind of damage on two servers, stopped and running; then on too many."""
-    options = ("--servers", SERVER_COUNT, "--targets", arguments.targets)
-    with start_pool(arguments.binary, arguments.directory, *options) as pool:
+    options = ("--targets", arguments.targets)
+    with start_measured_pool(arguments.binary, arguments.directory, SERVER_COUNT, *options) as pool:
         if arguments.repair == "background":
             for index in range(SERVER_COUNT):
                 with (pool.get_server_directory(index) / "server.toml").open("a") as config:
@@ -164,6 +165,6 @@ def run_damage(arguments: argparse.Namespace) -> None:
         damage = test.rng.choice(DAMAGES)
         damage_servers(test.rng, pool, range(5), damage)
         print_record("five servers damaged", damage=damage.__name__, is_readable=test.verify_array(may_fail=True))
-        pool.kill_servers(range(SERVER_COUNT))
-        pool.try_command("cluster", "start", "--dir", pool.directory)
+        pool.kill_running_servers(range(SERVER_COUNT))
+        pool.run_binary_command("cluster", "start", "--dir", pool.directory)
         print_record("all servers restarted", is_readable=test.verify_array(may_fail=True))

@@ -10,7 +10,8 @@ import threading
 import time
 from collections.abc import Iterator
 
-from soak_pool import MEBIBYTE, LocalPool, print_record, start_pool
+from bench.pool.measured_pool import MeasuredPool, start_measured_pool
+from bench.results import MEBIBYTE, print_record
 
 ARRAY_COUNT = 4
 EXTENT_BYTES_MAX = 16 << 10
@@ -83,11 +84,11 @@ def measure_runs(state: bytes, first_phase: int) -> Iterator[int]:
         yield from (run.end() - run.start() for run in re.finditer(b"\x01+", is_written[start : start + CHUNK_BYTES]))
 
 
-def kill_after_snapshot(pool: LocalPool, snapshot: str, is_finished: threading.Event) -> None:
+def kill_after_snapshot(pool: MeasuredPool, snapshot: str, is_finished: threading.Event) -> None:
     while not is_finished.wait(0.5):
-        if snapshot.encode() in pool.try_command("snapshot", "list", "soak").stdout.split():
-            victim = len(pool.list_server_indexes()) // 2
-            pool.kill_servers([victim])
+        if snapshot.encode() in pool.run_binary_command("snapshot", "list", "soak").stdout.split():
+            victim = len(range(pool.server_count)) // 2
+            pool.kill_running_servers([victim])
             print_record("killed", server=victim)
             return
 
@@ -97,7 +98,7 @@ def run_extents(arguments: argparse.Namespace) -> None:
     workload, phase_count = ExtentWorkload(arguments.array_bytes, arguments.seed), 20
     write_count = arguments.extents // phase_count
     rows = (row for phase in range(phase_count) for row in workload.generate_phase(phase, write_count))
-    with start_pool(arguments.binary, arguments.directory, "--servers", 20) as pool:
+    with start_measured_pool(arguments.binary, arguments.directory, 20) as pool:
         pool.run_command("container", "create", "soak")
         is_finished = threading.Event()
         killer = threading.Thread(target=kill_after_snapshot, args=(pool, "s7", is_finished))
@@ -122,7 +123,7 @@ def run_extents(arguments: argparse.Namespace) -> None:
         check_settled_state(pool, workload, "a snapshot of the latest state", phase_count - 1, "")
 
 
-def check_settled_state(pool: LocalPool, workload: ExtentWorkload, label: str, phase: int, snapshot: str) -> None:
+def check_settled_state(pool: MeasuredPool, workload: ExtentWorkload, label: str, phase: int, snapshot: str) -> None:
     status = pool.print_usage(f"settled with {label}", wait_seconds=pool.wait_until_settled())
     needed_entry_count, needed_bytes = workload.count_needed(phase)
     print_record(
@@ -141,7 +142,7 @@ def check_settled_state(pool: LocalPool, workload: ExtentWorkload, label: str, p
 def run_hidden(arguments: argparse.Namespace) -> None:
     """Latency of 4 KiB reads above a million hidden versions, and above none."""
     range_count, write_counts = 256, {"none": 256, "hidden": 1_000_000}
-    with start_pool(arguments.binary, arguments.directory, "--servers", 20) as pool:
+    with start_measured_pool(arguments.binary, arguments.directory, 20) as pool:
         for container, write_count in write_counts.items():
             pool.run_command("container", "create", container, "--history-window", "1d")
             rows = []
@@ -169,7 +170,7 @@ def run_hidden(arguments: argparse.Namespace) -> None:
 
 def run_pressure(arguments: argparse.Namespace) -> None:
     """Three million versions in one group under a long history window, which exceed a target's index size limit."""
-    with start_pool(arguments.binary, arguments.directory, "--servers", 5) as pool:
+    with start_measured_pool(arguments.binary, arguments.directory, 5) as pool:
         pool.run_command("container", "create", "soak", "--history-window", "1d")
         for step in range(1, 7):
             rows = (f"0,{index % WRITER_COUNT},write,0,{index % 256 * BLOCK_BYTES},64,\n" for index in range(500_000))
@@ -182,7 +183,7 @@ def run_memory(arguments: argparse.Namespace) -> None:
     # A full-width stripe puts one fragment on each server, and four of them have its index entry.
     server_count, step_count, fragment_bytes = arguments.servers, 4, arguments.fragment_bytes
     piece_bytes = (server_count - 2) * fragment_bytes
-    with start_pool(arguments.binary, arguments.directory, "--servers", server_count) as pool:
+    with start_measured_pool(arguments.binary, arguments.directory, server_count) as pool:
         # A long history window keeps aggregation from combining the tiny stripes.
         pool.run_command("container", "create", "soak", "--history-window", "1d")
         write_count = arguments.fragments // step_count
@@ -195,16 +196,16 @@ def run_memory(arguments: argparse.Namespace) -> None:
             pool.replay_rows(rows, "--container", "soak", *tuning, *REPLAY_ARGUMENTS)
             print_memory(pool, "written")
         for index in range(3):
-            pool.kill_servers([index])
-            print_record("one server restarted", seconds=pool.start_servers(), cpu_seconds=pool.read_cpu_seconds(index))
+            pool.kill_running_servers([index])
+            print_record("one server restarted", seconds=pool.time_start(), cpu_seconds=pool.read_cpu_seconds(index))
             pool.wait_until_settled()
-        pool.kill_servers(pool.list_server_indexes())
-        print_record("all servers restarted", seconds=pool.start_servers())
+        pool.kill_running_servers(range(pool.server_count))
+        print_record("all servers restarted", seconds=pool.time_start())
         pool.wait_until_settled()
         print_memory(pool, "restarted")
 
 
-def print_memory(pool: LocalPool, label: str) -> None:
+def print_memory(pool: MeasuredPool, label: str) -> None:
     # Idle servers release their I/O buffers.
     time.sleep(12)
     status, resident_bytes = pool.get_status(), pool.sum_resident_bytes()

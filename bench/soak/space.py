@@ -7,8 +7,9 @@ import random
 import statistics
 from collections.abc import Iterator
 
-from make_trace import assign_ranks, compute_array_sizes, tile_arrays
-from soak_pool import MEBIBYTE, LocalPool, print_record, start_pool
+from bench.pool.measured_pool import MeasuredPool, start_measured_pool
+from bench.replay.trace import assign_ranks, compute_array_sizes, tile_arrays
+from bench.results import MEBIBYTE, print_record
 
 SERVER_COUNT = 20
 RANK_COUNT = 1000
@@ -44,12 +45,12 @@ def run_rotation(arguments: argparse.Namespace) -> None:
     peak_bytes = (KEPT_CHECKPOINT_COUNT + 1) * arguments.checkpoint_bytes * STORED_BYTES_PER_BYTE
     capacity_bytes = int(peak_bytes / arguments.full_fraction / SERVER_COUNT)
     for has_new_arrays in (False, True):
-        options = ("--servers", SERVER_COUNT, "--capacity", capacity_bytes, "--targets", 1)
-        with start_pool(arguments.binary, arguments.directory, *options) as pool:
+        options = ("--capacity", capacity_bytes, "--targets", 1)
+        with start_measured_pool(arguments.binary, arguments.directory, SERVER_COUNT, *options) as pool:
             rotate_checkpoints(pool, arguments, has_new_arrays)
 
 
-def rotate_checkpoints(pool: LocalPool, arguments: argparse.Namespace, has_new_arrays: bool) -> None:
+def rotate_checkpoints(pool: MeasuredPool, arguments: argparse.Namespace, has_new_arrays: bool) -> None:
     rng, durations = random.Random(arguments.seed), []
     label = "new arrays" if has_new_arrays else "same arrays"
     for first_step in range(0, arguments.checkpoints, CHECKPOINTS_PER_RESTART):
@@ -67,8 +68,8 @@ def rotate_checkpoints(pool: LocalPool, arguments: argparse.Namespace, has_new_a
             file_mib=pool.sum_file_bytes() >> 20,
             device_bytes_per_byte=device_bytes / (len(steps) * arguments.checkpoint_bytes),
         )
-        pool.kill_servers(pool.list_server_indexes())
-        print_record("all servers restarted", seconds=pool.start_servers())
+        pool.kill_running_servers(range(pool.server_count))
+        print_record("all servers restarted", seconds=pool.time_start())
         pool.wait_until_settled()
     median = statistics.median(durations)
     print_record(
@@ -86,21 +87,23 @@ def run_full(arguments: argparse.Namespace) -> None:
     arguments.directory.mkdir(parents=True, exist_ok=True)
     input_path = arguments.directory / "input"
     input_path.write_bytes(contents)
-    with start_pool(arguments.binary, arguments.directory, "--servers", 8, *capacity) as pool:
+    with start_measured_pool(arguments.binary, arguments.directory, 8, *capacity) as pool:
         pool.run_command("container", "create", "soak")
         pool.run_command("put", "soak/kept", input_path)
         for cycle in range(3):
             offset = 0
-            while (result := pool.try_command("put", "soak/filler", input_path, "--offset", offset)).returncode == 0:
+            while (
+                result := pool.run_binary_command("put", "soak/filler", input_path, "--offset", offset)
+            ).returncode == 0:
                 offset += len(contents)
             if b"no space" not in result.stderr.lower():
                 raise RuntimeError(f"expected NoSpace, got {result.stderr!r}")
-            if pool.try_command("get", "soak/kept").stdout != contents:
+            if pool.run_binary_command("get", "soak/kept").stdout != contents:
                 raise RuntimeError("the full pool did not return the array")
             pool.print_usage("full", cycle=cycle, accepted_mib=offset >> 20)
             if cycle == 1:
-                pool.kill_servers(pool.list_server_indexes())
-                print_record("all servers restarted", seconds=pool.start_servers())
+                pool.kill_running_servers(range(pool.server_count))
+                print_record("all servers restarted", seconds=pool.time_start())
             pool.run_command("array", "delete", "soak/filler")
             pool.print_usage("deleted", wait_seconds=pool.wait_until_settled())
         pool.run_command("put", "soak/kept", input_path)

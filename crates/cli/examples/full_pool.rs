@@ -1,4 +1,4 @@
-//! The parts of `bench/measure_full_pool.py` that need the servers' own libraries.
+//! The parts of `bench/run full-pool` that need the servers' own libraries.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-//! The Rust side of `bench/compare_python.py`: times one case through the dataset crate, and prints the elapsed
+//! The Rust side of `bench/run python`: times one case through the dataset crate, and prints the elapsed
 //! and the CPU seconds.
 //!
 //! Arguments: `POOL_FILE CONTAINER OPERATION PIECE_BYTES PIECE_COUNT`. That script describes the operations.

@@ -1,4 +1,4 @@
-//! Damage to every kind of file, on running and on stopped servers. `bench/soak.py damage` runs many more rounds.
+//! Damage to every kind of file, on running and on stopped servers. `bench/run soak damage` runs many more rounds.
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
