@@ -10,9 +10,9 @@
 
 #pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 
-#define COMMIT_BEFORE(name, parameters, arguments)                           \
-    DEFINE_WRAPPER(int, name, parameters, arguments, commit_queued_writes()) \
-    DEFINE_WRAPPER(int, P##name, parameters, arguments, commit_queued_writes())
+#define COMMIT_BEFORE(name, parameters, arguments)                                                      \
+    DEFINE_WRAPPER(int, name, parameters, arguments, EXPIRE_CACHES_ON_RETURN(); commit_queued_writes()) \
+    DEFINE_WRAPPER(int, P##name, parameters, arguments, EXPIRE_CACHES_ON_RETURN(); commit_queued_writes())
 
 // mpiio/build generates this from mpi.h, so a function of a later MPI version commits by default.
 #include "ordering_calls.inc"

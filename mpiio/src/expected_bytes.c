@@ -83,7 +83,24 @@ void apply_write(expected_bytes *expected, const epochstore_file_span *spans, si
     }
 }
 
-int verify_bytes(pool_file *file, const expected_bytes *expected) {
+// Returns whether each byte that `latest` has read equals `expected`, or was different at `epoch`. It is false if the pool
+// no longer has that epoch.
+static bool are_differences_later(const file_transfer *latest, const char *expected, uint64_t epoch) {
+    pool_file earlier_file = {0};
+    if (epochstore_open_file_at_epoch(latest->file->data, epoch, &earlier_file.data) != EPOCHSTORE_OK) return false;
+    char *earlier = resize_array(NULL, latest->byte_count, 1), *actual = (char *)latest->buffer;
+    file_transfer transfer = *latest;
+    transfer.file = &earlier_file;
+    transfer.buffer = (uintptr_t)earlier;
+    bool is_later = read_prefix(&transfer) == MPI_SUCCESS;
+    for (int64_t index = 0; index < transfer.transferred_bytes && is_later; index++)
+        is_later = actual[index] == expected[index] || actual[index] != earlier[index];
+    free(earlier);
+    epochstore_close(earlier_file.data);
+    return is_later;
+}
+
+int verify_bytes(pool_file *file, const expected_bytes *expected, uint64_t commit_epoch) {
     int64_t byte_count = expected->layout.size, buffer_bytes = MIN(byte_count, READ_BYTES_MAX);
     char *actual = resize_array(NULL, buffer_bytes, 1);
     file_view view = {.ascending_bytes = byte_count, .layout = expected->layout};
@@ -93,7 +110,9 @@ int verify_bytes(pool_file *file, const expected_bytes *expected) {
     for (; transfer.position < byte_count && !error; transfer.position += buffer_bytes) {
         int64_t length = transfer.byte_count = MIN(byte_count - transfer.position, buffer_bytes);
         if ((error = read_view(&transfer))) break;
-        if (transfer.transferred_bytes < length || memcmp(actual, expected->data + transfer.position, length) != 0) {
+        const char *data = expected->data + transfer.position;
+        if (transfer.transferred_bytes < length ||
+            (memcmp(actual, data, length) != 0 && !are_differences_later(&transfer, data, commit_epoch))) {
             error = report_error(MPI_ERR_IO,
                                  "another rank has overwritten a pending collective write of rank %d to \"%s\"; call "
                                  "MPI_File_sync between overlapping collective writes",

@@ -17,5 +17,5 @@ void free_expected_bytes(expected_bytes *expected);
 // Applies the arguments of a successful epochstore_write_file().
 void apply_write(expected_bytes *expected, const epochstore_file_span *spans, size_t span_count, const char *data);
 
-// Reads the bytes from `file`, and fails if they differ.
-int verify_bytes(pool_file *file, const expected_bytes *expected);
+// Reads the bytes from `file`, and fails if one differs that has not changed since `commit_epoch`.
+int verify_bytes(pool_file *file, const expected_bytes *expected, uint64_t commit_epoch);

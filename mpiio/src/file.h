@@ -48,6 +48,8 @@ typedef struct pool_file {
     _Atomic queue_state queue;
     // The loss of a committed write. Like a failed commit, it fails every later write and sync.
     _Atomic int write_error;
+    // The count of ordering calls at the last expiry of the cache.
+    _Atomic uint64_t cache_version;
     // Contains the collective writes that any rank may have queued. It is the same on every rank.
     byte_range collective_range;
     // Contains those of this rank.

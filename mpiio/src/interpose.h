@@ -7,6 +7,7 @@
 #include <mpi.h>
 #include <stdatomic.h>
 
+#include "read_cache.h"
 #include "reentry.h"
 
 #define EXPORTED __attribute__((visibility("default")))
@@ -39,4 +40,4 @@ void *find_next_symbol(const char *name, const void *caller, void *_Atomic *cach
 #define INTERPOSE_FILE(name, parameters, arguments, result)                                                         \
     INTERPOSE(int, File_##name, parameters, arguments, pool_file *file = find_pool_file(handle);                    \
               if (file) return file->is_open ? handle_error(file, EVALUATE_IN_CALL(result)) : reject_closed_file(); \
-              commit_queued_writes())
+              EXPIRE_CACHES_ON_RETURN(); commit_queued_writes())

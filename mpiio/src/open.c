@@ -172,11 +172,11 @@ static int close_file(MPI_File *handle) {
 }
 
 INTERPOSE(int, File_open, (MPI_Comm communicator, const char *name, int access_mode, MPI_Info info, MPI_File *handle),
-          (communicator, name, access_mode, info, handle), int error;
+          (communicator, name, access_mode, info, handle), EXPIRE_CACHES_ON_RETURN(); int error;
           if (try_open(communicator, name, access_mode, handle, __builtin_return_address(0), &error))
               return handle_error(NULL, error))
 INTERPOSE_FILE(sync, (MPI_File handle), (handle), sync_file(file))
-INTERPOSE(int, File_close, (MPI_File * handle), (handle),
+INTERPOSE(int, File_close, (MPI_File * handle), (handle), EXPIRE_CACHES_ON_RETURN();
           if (handle && find_pool_file(*handle)) return close_file(handle); commit_queued_writes())
 // A path under a mount is deleted through the kernel, which keeps the kernel's cache of names correct.
 INTERPOSE(int, File_delete, (const char *name, MPI_Info info), (name, info), commit_queued_writes();

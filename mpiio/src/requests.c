@@ -1,5 +1,6 @@
 // A rank writes its part at once, because it must not wait for the others. So another rank's part of an earlier collective
 // write can take effect later. If their ranges overlap, the rank reads its part back when both are committed.
+// The ranks also gather their commits' epochs. A write that follows a rank's wait is above all of those, and is no loss.
 //
 // MPI has no callback for the progress of a generalized request, so the calls that test requests poll the barriers.
 
@@ -17,6 +18,8 @@
 // Contain one rank's bytes of the queued blocking collective writes, and of the non-blocking one that follows them.
 typedef struct {
     byte_range queued, current;
+    // At least the epoch of each of these writes.
+    uint64_t commit_epoch;
 } written_ranges;
 
 typedef struct pending_request {
@@ -53,7 +56,7 @@ static pending_request *add_request(const file_transfer *transfer) {
     *entry = (pending_request){.file = file,
                                .communicator = file->communicator,
                                .barrier = MPI_REQUEST_NULL,
-                               .own_ranges = {file->rank_range, range},
+                               .own_ranges = {.queued = file->rank_range, .current = range},
                                .all_ranges = resize_array(NULL, file->rank_count, sizeof(written_ranges))};
     file->collective_range = file->rank_range = EMPTY_RANGE;
     lock_or_exit(&requests_mutex);
@@ -71,6 +74,7 @@ int start_collective_write(file_transfer *transfer, MPI_Request request) {
     pending_request *entry = add_request(transfer);
     int error = transfer_independently(transfer);
     if (error || (error = sync_rank(entry->file))) mark_failure_reported(entry->file);
+    epochstore_advance_file_epoch(entry->file->data, 0, &entry->own_ranges.commit_epoch);
     MPI_Request barrier;
     PMPI_Iallgather(&entry->own_ranges, sizeof(written_ranges), MPI_BYTE, entry->all_ranges, sizeof(written_ranges),
                     MPI_BYTE, entry->communicator, &barrier);
@@ -113,9 +117,12 @@ static void mark_conflicts(pending_request *entry) {
 
 // The barrier of `entry` and those of the file's earlier requests have ended. The caller holds `requests_mutex`.
 static void complete_request(pending_request *entry) {
+    uint64_t epoch = 0;
+    for (int rank = 0; rank < entry->file->rank_count; rank++) epoch = MAX(epoch, entry->all_ranges[rank].commit_epoch);
+    EVALUATE_IN_CALL(epochstore_advance_file_epoch(entry->file->data, epoch, &(uint64_t){0}));
     mark_conflicts(entry);
     if (entry->expected.data && entry->has_conflict) {
-        int error = EVALUATE_IN_CALL(verify_bytes(entry->file, &entry->expected));
+        int error = EVALUATE_IN_CALL(verify_bytes(entry->file, &entry->expected, epoch));
         if (error) mark_failed_write(entry->file, error);
     }
     if (entry->request != MPI_REQUEST_NULL) PMPI_Grequest_complete(entry->request);
@@ -153,14 +160,15 @@ void finish_requests(MPI_Comm communicator) {
 }
 
 #define DEFINE_TEST(name, parameters, arguments) \
-    INTERPOSE(int, name, parameters, arguments, poll_barriers(MPI_COMM_NULL))
+    INTERPOSE(int, name, parameters, arguments, EXPIRE_CACHES_ON_RETURN(); poll_barriers(MPI_COMM_NULL))
 
 // Repeats `test`, which sets `is_complete`, instead of blocking while a barrier needs polling.
-#define DEFINE_WAIT(name, parameters, arguments, test)                                                \
-    INTERPOSE(int, name, parameters, arguments, for (int is_complete; poll_barriers(MPI_COMM_NULL);) { \
-        RETURN_IF_ERROR(test);                                                                        \
-        if (is_complete) return MPI_SUCCESS;                                                          \
-    })
+#define DEFINE_WAIT(name, parameters, arguments, test)                     \
+    INTERPOSE(int, name, parameters, arguments, EXPIRE_CACHES_ON_RETURN(); \
+              for (int is_complete; poll_barriers(MPI_COMM_NULL);) {       \
+                  RETURN_IF_ERROR(test);                                   \
+                  if (is_complete) return MPI_SUCCESS;                     \
+              })
 
 static int test_some(int count, MPI_Request *requests, int *complete_count, int *indexes, int *is_complete,
                      MPI_Status *statuses) {

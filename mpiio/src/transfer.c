@@ -4,6 +4,7 @@
 #include <string.h>
 #include <sys/param.h>
 
+#include "read_cache.h"
 #include "requests.h"
 #include "write_order.h"
 
@@ -40,9 +41,10 @@ static int transfer_packed_bytes(file_transfer *transfer, int64_t start, int64_t
             batch_end += span.length * span.count;
         }
         size_t length = batch_end - batch_start;
+        __auto_type read_file = transfer->uses_cache ? epochstore_read_file_cached : epochstore_read_file;
         error = transfer->is_write
                     ? write_spans(file, spans, span_count, data + batch_start)
-                    : convert_error(epochstore_read_file(file->data, spans, span_count, data + batch_start, &length));
+                    : convert_error(read_file(file->data, spans, span_count, data + batch_start, &length));
         if (!error) transfer->transferred_bytes += length;
         // Later batches could find bytes that were appended since, and the count would include this one's zeros.
         if ((int64_t)length < batch_end - batch_start) break;
@@ -96,13 +98,12 @@ static int read_unordered_prefix(file_transfer *transfer) {
 static int probe_size(pool_file *file, int64_t size, bool *is_shorter) {
     epochstore_file_span span = {.offset = size - 1, .length = 1, .count = 1};
     size_t byte_count;
-    RETURN_IF_ERROR(sync_rank(file));
     RETURN_IF_ERROR(convert_error(epochstore_read_file(file->data, &span, 1, &(char){0}, &byte_count)));
     *is_shorter = byte_count == 0;
     return MPI_SUCCESS;
 }
 
-static int read_bytes(file_transfer *transfer) {
+int read_prefix(file_transfer *transfer) {
     int64_t byte_count = transfer->byte_count;
     bool may_be_short = true;
     if (byte_count > PACKED_BYTES_MAX) {
@@ -115,12 +116,16 @@ static int read_bytes(file_transfer *transfer) {
 int read_view(file_transfer *transfer) {
     if (transfer->byte_count == 0) return MPI_SUCCESS;
     if (!has_writable_handle(transfer->file)) {
-        // This may use the cache. A short read is repeated, so that a cached size causes no false end of the file.
-        RETURN_IF_ERROR(read_bytes(transfer));
+        // A short read is repeated without the cache, so that a rank can poll a growing file.
+        expire_outdated_cache(transfer->file);
+        transfer->uses_cache = true;
+        int error = read_prefix(transfer);
+        transfer->uses_cache = false;
+        RETURN_IF_ERROR(error);
         if (transfer->transferred_bytes == transfer->byte_count) return MPI_SUCCESS;
     }
     RETURN_IF_ERROR(sync_rank(transfer->file));
-    RETURN_IF_ERROR(read_bytes(transfer));
+    RETURN_IF_ERROR(read_prefix(transfer));
     if (transfer->transferred_bytes == transfer->byte_count || is_ascending(transfer)) return MPI_SUCCESS;
     return read_unordered_prefix(transfer);
 }

@@ -8,6 +8,8 @@ typedef struct {
     pool_file *file;
     const file_view *view;
     bool is_write;
+    // Whether a read may miss the writes that no MPI call has ordered before it.
+    bool uses_cache;
     // An integer, because offsets from MPI_BOTTOM are absolute addresses.
     uintptr_t buffer;
     byte_layout memory;
@@ -23,6 +25,9 @@ void copy_packed_bytes(const file_transfer *transfer, int64_t start, int64_t byt
 
 // Reads up to the end of the file, and leaves the rest of the memory unchanged.
 int read_view(file_transfer *transfer);
+
+// Like read_view() for an ascending view, without regard to this process's queued writes.
+int read_prefix(file_transfer *transfer);
 
 // Queues all bytes. The caller orders them with earlier writes, and then commits them or calls mark_queued_writes().
 int write_view(file_transfer *transfer);

@@ -90,6 +90,8 @@ void mark_failed_write(pool_file *file, int error) {
 }
 
 static int sync_handle(pool_file *file) {
+    // This keeps the read-ahead, whose bytes each later read validates.
+    if (!is_writable(file)) return convert_error(epochstore_expire_file_cache(file->data));
     RETURN_IF_ERROR(convert_error(epochstore_sync_file(file->data)));
     return file->write_error;
 }

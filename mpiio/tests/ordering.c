@@ -235,6 +235,43 @@ static void test_handles_of_one_rank(const char *name) {
     CHECK_OK(MPI_File_close(&reader));
 }
 
+// Rank 1 fills its cache after it has started to receive, and before rank 0 overwrites the cached values.
+static void test_cached_reads(const char *name) {
+    enum { VALUE_COUNT = 4, RECEIVE = 0, WAIT, TEST, PROBE, NONBLOCKING_PROBE, SYNC, CASE_COUNT };
+    MPI_File file = rank == 0 ? open_file(MPI_COMM_SELF, name, MODE) : MPI_FILE_NULL;
+    for (int index = 0; rank == 0 && index < VALUE_COUNT; index++) write_value(file, index, 0);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) file = open_file(MPI_COMM_SELF, name, MPI_MODE_RDONLY);
+    for (case_index = 0; case_index < CASE_COUNT; case_index++) {
+        MPI_Request request = MPI_REQUEST_NULL;
+        int is_complete = false;
+        if (rank == 1 && (case_index == WAIT || case_index == TEST))
+            MPI_Irecv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+        for (int index = 0; rank == 1 && index < VALUE_COUNT; index++) CHECK_EQUAL(read_value(file, index), case_index);
+        wait_for_reader();
+        if (rank == 0) {
+            for (int index = 0; index < VALUE_COUNT; index++) write_value(file, index, case_index + 1);
+            if (case_index != SYNC) MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+            if (case_index == SYNC) CHECK_OK(MPI_File_sync(file) || fclose(fopen("sync.marker", "w")));
+        } else {
+            if (case_index == RECEIVE) MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+            if (case_index == WAIT) MPI_Wait(&request, MPI_STATUS_IGNORE);
+            while (case_index == TEST && !is_complete) MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
+            if (case_index == PROBE) MPI_Probe(0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+            while (case_index == NONBLOCKING_PROBE && !is_complete)
+                MPI_Iprobe(0, 0, MPI_COMM_WORLD, &is_complete, MPI_STATUS_IGNORE);
+            while (case_index == SYNC && unlink("sync.marker") != 0) usleep(1000);
+            if (case_index == SYNC) CHECK_OK(MPI_File_sync(file));
+            CHECK_EQUAL(read_value(file, VALUE_COUNT - 1), case_index + 1);
+            if (case_index == PROBE || case_index == NONBLOCKING_PROBE)
+                MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        }
+        MPI_Barrier(MPI_COMM_WORLD);
+    }
+    CHECK_OK(MPI_File_close(&file));
+    MPI_Barrier(MPI_COMM_WORLD);
+}
+
 static void test_growing_file(const char *name) {
     MPI_File file = rank == 0 ? open_file(MPI_COMM_SELF, name, MODE) : MPI_FILE_NULL;
     MPI_Barrier(MPI_COMM_WORLD);
@@ -270,6 +307,7 @@ int main(int argument_count, char **arguments) {
     test_write_after_wait(arguments[1]);
     test_interleaved_requests(arguments[1]);
     if (rank == 0) test_handles_of_one_rank(arguments[1]);
+    test_cached_reads(arguments[1]);
     test_growing_file(arguments[1]);
     return MPI_Finalize();
 }

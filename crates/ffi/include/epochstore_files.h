@@ -129,6 +129,27 @@ int epochstore_read_file(epochstore_handle file,
                          void *buffer,
                          size_t *read_bytes);
 
+// Like epochstore_read_file() for a handle without queued writes, but short reads that follow each other closely are
+// served from memory. It may miss the writes since the last epochstore_expire_file_cache() or sync, or see parts of them.
+int epochstore_read_file_cached(epochstore_handle file,
+                                const struct epochstore_file_span *spans,
+                                size_t span_count,
+                                void *buffer,
+                                size_t *read_bytes);
+
+// Makes later calls of epochstore_read_file_cached() see everything that has been synced by now. It sends no request.
+int epochstore_expire_file_cache(epochstore_handle file);
+
+// Makes this process's later commits follow `minimum`, which is 0 or a result of this function in any process of the same
+// pool. Stores in `epoch` one that is at least `minimum` and that of each completed commit. It sends no request.
+int epochstore_advance_file_epoch(epochstore_handle file,
+                                  uint64_t minimum,
+                                  uint64_t *epoch);
+
+// Opens the state of `file` at a result of epochstore_advance_file_epoch(), read-only and without any request. Reads
+// fail once that epoch has left the container's history window.
+int epochstore_open_file_at_epoch(epochstore_handle file, uint64_t epoch, epochstore_handle *earlier_file);
+
 // Makes this handle's writes durable, or returns the first failure among them. Its later reads see everything that
 // other handles have synced by now.
 int epochstore_sync_file(epochstore_handle file);

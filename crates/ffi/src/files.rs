@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::time::UNIX_EPOCH;
 
-use epochstore_client::{Blocking, Bytes};
+use epochstore_client::{Blocking, Bytes, Epoch};
 use epochstore_files::{
     BufferLimits, Creation, FILE_BYTES_MAX, File, FileError, FileHandle, FileSystem, MountSource, Node, NodeKind,
     OpenOptions,
@@ -321,18 +321,57 @@ pub unsafe extern "C" fn epochstore_read_file(
     buffer: *mut c_void,
     read_bytes: Option<&mut MaybeUninit<usize>>,
 ) -> c_int {
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe { read_spans(file, spans, span_count, buffer, read_bytes, false) })
+}
+
+/// Like epochstore_read_file() for a handle without queued writes, but short reads that follow each other closely are
+/// served from memory. It may miss the writes since the last epochstore_expire_file_cache() or sync, or see parts of them.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_read_file_cached(
+    file: Handle,
+    spans: *const FileSpan,
+    span_count: usize,
+    buffer: *mut c_void,
+    read_bytes: Option<&mut MaybeUninit<usize>>,
+) -> c_int {
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe { read_spans(file, spans, span_count, buffer, read_bytes, true) })
+}
+
+/// Makes later calls of epochstore_read_file_cached() see everything that has been synced by now. It sends no request.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_expire_file_cache(file: Handle) -> c_int {
+    run_call(|| get_file(file).map(|file| file.expire_cached_bytes()))
+}
+
+/// Makes this process's later commits follow `minimum`, which is 0 or a result of this function in any process of the same
+/// pool. Stores in `epoch` one that is at least `minimum` and that of each completed commit. It sends no request.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_advance_file_epoch(
+    file: Handle,
+    minimum: u64,
+    epoch: Option<&mut MaybeUninit<u64>>,
+) -> c_int {
     run_call(|| {
-        let mut unused = MaybeUninit::uninit();
-        let read_bytes = read_bytes.unwrap_or(&mut unused).write(0);
-        // SAFETY: the crate's contract.
-        let (file, spans) = (get_file(file)?, unsafe { read_slice("spans", spans, span_count) }?);
-        // SAFETY: the spans state the length of `buffer`.
-        let buffer = unsafe { borrow_output("buffer", buffer.cast::<u8>(), count_bytes(spans)?) }?;
-        let mut file_end = None;
-        visit_runs(spans, |ranges, part| {
-            *read_bytes += file.block_on(file.continue_read(ranges, &mut buffer[part], &mut file_end))?;
-            Ok(())
-        })
+        let (epoch, file) = (reset_output("epoch", epoch, 0)?, get_file(file)?);
+        *epoch = file.block_on(async { Result::Ok(file.advance_epoch(Epoch(minimum))) })?.0;
+        Ok(())
+    })
+}
+
+/// Opens the state of `file` at a result of epochstore_advance_file_epoch(), read-only and without any request. Reads
+/// fail once that epoch has left the container's history window.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_open_file_at_epoch(
+    file: Handle,
+    epoch: u64,
+    earlier_file: Option<&mut MaybeUninit<Handle>>,
+) -> c_int {
+    run_call(|| {
+        let (output, file) = (reset_output("earlier_file", earlier_file, 0)?, get_file(file)?);
+        *output = insert_entry(Entry::File(open_on_runtime(&file, async { file.open_at_epoch(Epoch(epoch)) })?));
+        Ok(())
     })
 }
 
@@ -376,6 +415,30 @@ pub extern "C" fn epochstore_is_same_file(
         let is_same = reset_output("is_same", is_same, 0)?;
         // The ID of a file's node is 128 random bits, so it is unique across containers.
         *is_same = (get_file(file)?.get_node() == get_file(other_file)?.get_node()).into();
+        Ok(())
+    })
+}
+
+unsafe fn read_spans(
+    file: Handle,
+    spans: *const FileSpan,
+    span_count: usize,
+    buffer: *mut c_void,
+    read_bytes: Option<&mut MaybeUninit<usize>>,
+    uses_cache: bool,
+) -> Result<()> {
+    let mut unused = MaybeUninit::uninit();
+    let read_bytes = read_bytes.unwrap_or(&mut unused).write(0);
+    // SAFETY: the crate's contract.
+    let (file, spans) = (get_file(file)?, unsafe { read_slice("spans", spans, span_count) }?);
+    // SAFETY: the spans state the length of `buffer`.
+    let buffer = unsafe { borrow_output("buffer", buffer.cast::<u8>(), count_bytes(spans)?) }?;
+    let mut file_end = None;
+    visit_runs(spans, |ranges, part| {
+        *read_bytes += match uses_cache {
+            true => file.block_on(file.continue_cached_read(ranges, &mut buffer[part], &mut file_end))?,
+            false => file.block_on(file.continue_read(ranges, &mut buffer[part], &mut file_end))?,
+        };
         Ok(())
     })
 }

@@ -10,6 +10,7 @@ use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::byte_cache::ByteCache;
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
 use crate::format::{FILE_BYTES_MAX, Record, SET_ID_BITS, decode_value, encode_value};
@@ -70,6 +71,8 @@ pub(crate) struct OpenFile {
     /// The blocks in flight, and their first failure, which every later call returns.
     pub(crate) writes: Arc<FileWrites>,
     pub(crate) cache: parking_lot::Mutex<ReadCache>,
+    pub(crate) byte_cache: parking_lot::Mutex<ByteCache>,
+    pub(crate) cached_write_lock: tokio::sync::Mutex<()>,
     pub(crate) shared: Arc<SharedState>,
     pub(crate) handle: FileHandle,
     pub(crate) reserved_range: tokio::sync::Mutex<ReservedRange>,
@@ -238,6 +241,8 @@ impl File {
             file_system,
             queue: Default::default(),
             cache: ReadCache::new(shared.cache_version.load(Ordering::SeqCst), handle.size).into(),
+            byte_cache: Default::default(),
+            cached_write_lock: Default::default(),
             shared,
             has_set_id_bits: handle.has_set_id_bits.into(),
             reserved_range: reserved_range.into(),
@@ -269,6 +274,20 @@ impl File {
         let (reserved_bytes, reservation_epoch) = (reserved.get_length(), reserved.epoch);
         let validated_epoch = size.epoch.max(self.0.handle.validated_epoch);
         Ok(FileHandle { size: Some(size), reserved_bytes, reservation_epoch, validated_epoch, ..self.0.handle.clone() })
+    }
+
+    /// Returns a read-only handle of the file's state at `epoch`, without any request. Nothing keeps that epoch readable.
+    pub fn open_at_epoch(&self, epoch: Epoch) -> Result<Self> {
+        let handle = FileHandle { snapshot_epoch: Some(epoch), is_writable: false, size: None, ..self.0.handle.clone() };
+        self.0.file_system.attach_file(handle)
+    }
+
+    /// Makes this connection's later commits follow `minimum`, which the pool has issued. Returns an epoch that is at least
+    /// that of each commit which this connection has completed.
+    pub fn advance_epoch(&self, minimum: Epoch) -> Epoch {
+        let session = self.0.file_system.get_container().get_pool().get_session();
+        session.observe_epoch(minimum);
+        session.get_seen_epoch()
     }
 
     /// Returns the node.
@@ -388,6 +407,7 @@ impl File {
         self.wait_for_writes().await?;
         self.clear_set_id_bits().await?;
         let result = self.track_cancellation(pin!(self.commit_pieces(vec![(offset, data)], None))).await;
+        self.expire_cached_bytes();
         self.0.write_count.fetch_add(result.is_ok().into(), Ordering::SeqCst);
         result
     }
@@ -414,8 +434,13 @@ impl File {
         Ok(())
     }
 
-    /// Discards the data that this file system has read ahead for the file.
+    /// Discards the data that this file system has cached or read ahead for the file.
     pub fn invalidate_cache(&self) {
+        self.invalidate_read_ahead();
+        self.expire_cached_bytes();
+    }
+
+    pub(crate) fn invalidate_read_ahead(&self) {
         self.0.shared.cache_version.fetch_add(1, Ordering::SeqCst);
     }
 

@@ -17,6 +17,7 @@
 //! ```
 
 mod append;
+mod byte_cache;
 mod conditional;
 mod creator;
 mod detached;

@@ -23,8 +23,10 @@ struct Handles {
 /// The state that the handles of one node share.
 #[derive(Default)]
 pub(crate) struct SharedState {
-    /// Incremented whenever their caches become invalid.
+    /// Incremented whenever their sizes and read-ahead become invalid.
     pub(crate) cache_version: AtomicU64,
+    /// Incremented whenever their cached bytes become invalid, which the commit of a queued write does not cause.
+    pub(crate) content_version: AtomicU64,
     /// Held during an append, so that only appends of other file systems cause conflicts.
     pub(crate) append_lock: tokio::sync::Mutex<()>,
 }

@@ -144,7 +144,7 @@ impl File {
     }
 
     /// Reads `ranges`, whose highest end is `end`. Returns the file's size, or a lower bound of it that is at least `end`.
-    async fn read_batch(&self, ranges: &[Range<u64>], end: u64, buffer: &mut [u8]) -> Result<u64> {
+    pub(crate) async fn read_batch(&self, ranges: &[Range<u64>], end: u64, buffer: &mut [u8]) -> Result<u64> {
         // Each commit increments the cache version before it counts as complete.
         self.wait_for_writes().await?;
         let (cached, read_ahead) = {
@@ -245,6 +245,11 @@ impl File {
         let size = file_system.find_size(node, file_system.read_record(node).await?, minimum).await?;
         self.store_size(cache_token, size);
         Ok(size)
+    }
+
+    /// Returns a size that the file has had, if this handle knows one.
+    pub(crate) fn get_known_size(&self) -> Option<u64> {
+        self.lock_cache().size.map(|cached| cached.size.byte_count)
     }
 
     pub(crate) fn begin_cache_update(&self) -> CacheToken {

@@ -196,6 +196,15 @@ impl File {
         filling_end.max(self.0.writes.find_region_maximum(|block| find_end(&block.ranges))).unwrap_or(0)
     }
 
+    /// Returns whether a write that may be uncommitted overlaps `range`.
+    pub(crate) async fn has_queued_write(&self, range: &Range<u64>) -> bool {
+        let overlaps_range =
+            |ranges: &[Range<u64>]| ranges.iter().any(|other| other.start < range.end && range.start < other.end);
+        let queue = self.0.queue.lock().await;
+        queue.filling.as_ref().is_some_and(|block| overlaps_range(&block.ranges))
+            || self.0.writes.find_region_maximum(|block| overlaps_range(&block.ranges)) == Some(true)
+    }
+
     async fn submit_block(&self, queue: &mut BlockBuilder) {
         let Some(block) = &queue.filling else { return };
         let cost = (block.get_capacity() + (block.ranges.len() - 1) * RANGE_COST_BYTES).min(BLOCK_COST_MAX);
@@ -259,7 +268,7 @@ impl File {
             result.map_err(|error| convert_removal_to_conflict(convert_data_error(&data, error)))
         };
         let result = self.0.file_system.retry_conflicts(commit).await;
-        self.invalidate_cache();
+        self.invalidate_read_ahead();
         match result {
             Err(FileError::Store(error)) => Err(convert_data_error(&self.0.data, error)),
             result => result.map(drop),

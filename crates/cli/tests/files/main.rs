@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 pub mod common;
+mod byte_cache;
 mod consistency;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ async fn files_match_a_model_and_survive_races() {
     check_removal_frees_space(&open_tree("space", 32 << 20).await).await;
     check_model(&open_tree("model", 32 << 20).await, 1).await;
     check_model(&open_tree("unbuffered", 0).await, 2).await;
+    byte_cache::check_cached_model(&open_tree("cached", 32 << 20).await, 3).await;
     let tree = open_tree("races", 32 << 20).await;
     check_concurrent_creation(&tree).await;
     check_sparse_truncation(&tree).await;
