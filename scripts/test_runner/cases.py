@@ -78,21 +78,24 @@ def list_case_jobs(case_paths: Sequence[Path], python_path: str, is_forced: bool
         "OPENBLAS_NUM_THREADS": "1",
     }
 
-    def create_job(path: Path) -> Job | Result:
+    def create_job(path: Path, has_write_back: bool = False) -> Job | Result:
+        name = f"{path.stem}_with_write_back" if has_write_back else path.stem
         is_exclusive = read_setting(path, "IS_EXCLUSIVE") == "True"
         if is_exclusive and len(list_cores()) < EXCLUSIVE_CORE_COUNT and not is_forced:
-            return Result(path.stem, Outcome.SKIP, f"an exclusive case needs {EXCLUSIVE_CORE_COUNT} cores")
+            return Result(name, Outcome.SKIP, f"an exclusive case needs {EXCLUSIVE_CORE_COUNT} cores")
         rows = [row for row in resource_rows if path.with_suffix("").match(row["cases"])]
         core_counts = [int(row["dedicated_cores"]) for row in rows if row["dedicated_cores"] != "-"]
         return Job(
-            path.stem,
+            name,
             [python_path, str(path)],
             functools.partial(read_case_result, expected_failures.get(path.stem)),
-            environment,
+            environment | {"CASE_WRITE_BACK": str(int(has_write_back))},
             timeout_seconds=int(read_setting(path, "TIMEOUT_SECONDS") or DEFAULT_TIMEOUT_SECONDS),
             dedicated_core_count=max(core_counts, default=EXCLUSIVE_CORE_COUNT if is_exclusive else 0),
             needs_disk=any(row["storage"] == "disk" for row in rows),
             prerequisites=["install-product", "build-python"],
         )
 
-    return [create_job(path) for path in case_paths]
+    write_back_names = {row["case"] for row in read_table(CASES_DIRECTORY / "write_back.tsv")}
+    write_back_jobs = [create_job(path, has_write_back=True) for path in case_paths if path.stem in write_back_names]
+    return [create_job(path) for path in case_paths] + write_back_jobs

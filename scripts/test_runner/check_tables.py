@@ -53,6 +53,9 @@ def list_errors() -> Iterator[str]:
     for row in rows:
         if not row["pattern"] or row["occurrence"] not in ("deterministic", "intermittent"):
             yield f"expected_failures.tsv: {row['case']} needs a pattern, and `deterministic` or `intermittent`"
+    for row in read_table(CASES_DIRECTORY / "write_back.tsv"):
+        if row["case"] not in case_counts:
+            yield f"write_back.tsv lists {row['case']}, which is not a case"
     for row in read_table(CASES_DIRECTORY / "resources.tsv"):
         if not any(path.with_suffix("").match(row["cases"]) for path in case_paths):
             yield f"resources.tsv: no case matches {row['cases']}"

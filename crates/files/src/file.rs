@@ -87,7 +87,11 @@ pub(crate) struct OpenFile {
     pub(crate) time_update: parking_lot::Mutex<Option<TimeUpdate>>,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
     has_set_id_bits: AtomicBool,
+    pub(crate) mode_update: parking_lot::Mutex<Option<ModeUpdate>>,
 }
+
+/// Returns the new permission bits.
+type ModeUpdate = fn(u16) -> u16;
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
@@ -252,6 +256,7 @@ impl File {
             write_count: AtomicU64::new(0),
             synced_count: AtomicU64::new(0),
             time_update: Default::default(),
+            mode_update: Default::default(),
         }))
     }
 
@@ -274,6 +279,16 @@ impl File {
         let (reserved_bytes, reservation_epoch) = (reserved.get_length(), reserved.epoch);
         let validated_epoch = size.epoch.max(self.0.handle.validated_epoch);
         Ok(FileHandle { size: Some(size), reserved_bytes, reservation_epoch, validated_epoch, ..self.0.handle.clone() })
+    }
+
+    /// Returns another handle with the same access, without any request. It has its own queue and caches.
+    pub fn duplicate_handle(&self) -> Result<Self> {
+        Self::new(self.0.file_system.clone(), self.0.handle.clone(), self.0.is_attached)
+    }
+
+    /// Makes each later commit of queued writes first apply `update` to the permission bits.
+    pub fn set_mode_update(&self, update: Option<ModeUpdate>) {
+        *self.0.mode_update.lock() = update;
     }
 
     /// Returns a read-only handle of the file's state at `epoch`, without any request. Nothing keeps that epoch readable.

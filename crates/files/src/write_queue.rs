@@ -188,8 +188,13 @@ impl File {
         self.0.writes.wait_for_writes().await
     }
 
+    /// Returns the failure of a queued write, without waiting for any.
+    pub fn check_failure(&self) -> Result<()> {
+        self.0.writes.check_failure()
+    }
+
     /// Returns the highest end of the writes that may be uncommitted, or 0.
-    pub(crate) async fn find_queued_end(&self) -> u64 {
+    pub async fn find_queued_end(&self) -> u64 {
         // The lock keeps a block from moving between the two.
         let queue = self.0.queue.lock().await;
         let filling_end = queue.filling.as_ref().map(|block| find_end(&block.ranges));
@@ -242,6 +247,10 @@ impl File {
         predecessor: Option<Predecessor>,
     ) -> Result<()> {
         self.clear_set_id_bits().await?;
+        let mode_update = *self.0.mode_update.lock();
+        if let Some(update) = mode_update {
+            self.0.file_system.update_mode(self.get_node(), update).await?;
+        }
         self.reserve_bytes(find_end(&ranges), false).await?;
         let partitions = partition_by_commit(ranges, bytes, self.0.data.get_definition().get_chunk_shape()[0]);
         let commits = stream::iter(partitions).map(|pieces| self.commit_pieces(pieces, predecessor.clone()));

@@ -72,9 +72,25 @@ struct OpenState {
     partial_append: Option<PartialAppend>,
 }
 
+impl OpenState {
+    /// Replaces a writer whose queue has failed. The descriptors that may have used it keep it.
+    fn get_writer(&mut self) -> Option<File> {
+        let writer = self.writer.as_mut()?;
+        if writer.check_failure().is_err()
+            && let Ok(replacement) = writer.duplicate_handle()
+        {
+            replacement.invalidate_cache();
+            *writer = replacement;
+        }
+        Some(writer.clone())
+    }
+}
+
 struct Descriptor {
     /// Each descriptor has its own read-ahead.
     reader: File,
+    /// The file's writer at the time of the open, unless the descriptor is read-only.
+    queue: Option<File>,
     access_mode: OpenAccMode,
     /// Whether a store to a mapping, which may be of this descriptor, has been discarded. It stays set, because the
     /// process that closes an inherited copy may be another one.
@@ -127,15 +143,18 @@ impl Inode {
     pub(crate) fn add_descriptor(
         &self,
         handle: FileHandle,
-        (reader, flags): (File, OpenFlags),
+        (reader, writer): (File, File),
+        flags: OpenFlags,
         page_cache: Option<Arc<PageCache>>,
     ) -> Option<Arc<PageCache>> {
         let mut state = self.open_state.lock();
         if state.descriptors.is_empty() {
-            (state.writer, state.page_cache) = (Some(reader.clone()), page_cache);
+            (state.writer, state.page_cache) = (Some(writer), page_cache);
         }
+        reader.expire_cached_bytes();
         let descriptor = Descriptor {
             reader,
+            queue: state.get_writer().filter(|_| flags.acc_mode() != OpenAccMode::O_RDONLY),
             access_mode: flags.acc_mode(),
             has_rejected_pages: false,
             partial_calls: HashMap::new(),
@@ -200,7 +219,20 @@ impl Inode {
     }
 
     pub(crate) fn get_writer(&self) -> Option<File> {
-        self.open_state.lock().writer.clone()
+        self.open_state.lock().get_writer()
+    }
+
+    /// Returns the writer whose failures `handle` reports.
+    pub(crate) fn get_queue(&self, handle: FileHandle) -> Result<File> {
+        let mut state = self.open_state.lock();
+        let queue = state.descriptors.get(&handle).ok_or(Errno::EBADF)?.queue.clone();
+        queue.or_else(|| state.get_writer()).ok_or(Errno::EBADF)
+    }
+
+    /// Precedes a read that does not use the cache, and a change of the mode.
+    pub(crate) async fn wait_for_writes(&self) -> Result<()> {
+        let Some(writer) = self.get_writer() else { return Ok(()) };
+        writer.wait_for_writes().await.map_err(report_error)
     }
 
     pub(crate) fn get_page_cache(&self) -> Option<Arc<PageCache>> {
@@ -348,6 +380,10 @@ impl Inode {
 
     /// Returns a short count only at the current end of the file.
     pub(crate) async fn read_bytes(&self, handle: FileHandle, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        if self.is_immutable() {
+            return self.read_cached_bytes(handle, offset, buffer).await;
+        }
+        self.wait_for_writes().await?;
         self.get_reader(handle)?.read_at(offset, buffer).await.map_err(report_error)
     }
 
@@ -432,7 +468,7 @@ impl Inode {
         self.invalidate_pages(0..FILE_BYTES_MAX).await;
     }
 
-    async fn invalidate_pages(&self, range: Range<u64>) {
+    pub(crate) async fn invalidate_pages(&self, range: Range<u64>) {
         if let Some(page_cache) = self.get_used_page_cache() {
             page_cache.invalidate_range(range).await;
         }

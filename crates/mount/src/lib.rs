@@ -21,6 +21,7 @@ mod read_calls;
 mod size_updates;
 mod state;
 mod transfers;
+mod write_back;
 mod write_calls;
 
 use std::io;
@@ -54,6 +55,10 @@ pub struct MountOptions {
     /// Grants `flock` and `fcntl` locks, which GROMACS and SQLite need. It is off because they exclude only this mount's
     /// processes; turn it on if no two hosts lock one file. See `journal/mount.md`.
     pub has_local_locks: bool,
+    /// Queues writes until a sync, close or rename, and caches reads until an open, which makes short calls over 10 times as
+    /// fast. It is off because hosts that share a file without syncing would read old bytes and reorder their writes; turn
+    /// it on if none do. See `journal/mount-write-back.md`.
+    pub has_write_back: bool,
 }
 
 /// Serves `container` at `directory` until `termination` completes or the directory is unmounted. It needs a
@@ -67,7 +72,7 @@ pub async fn serve_mount(
     let snapshot = options.snapshot.as_deref();
     let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
     let config = build_config(&MountSource::new(&file_system, snapshot), file_system.is_writable(), options);
-    let state = Arc::new(MountState::new(file_system, directory.canonicalize()?));
+    let state = Arc::new(MountState::new(file_system, directory.canonicalize()?, options.has_write_back));
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }

@@ -17,7 +17,7 @@ const UNLINKED_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 const UNLINKED_LIFETIME: Duration = Duration::from_secs(600);
 /// How often a mount looks for the unlinked files of dead mounts.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(60);
-/// How often the kernel learns the size of each open file.
+/// How often the kernel learns the size of each open file, and its queued writes are sent.
 const SIZE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the exit waits for running changes. Without an outage their callers then learn the result.
 const EXIT_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,6 +31,9 @@ impl MountState {
             let state = self.clone();
             async move {
                 if let Ok(_guard) = inode.size_refresh_lock.try_lock() {
+                    if let Some(writer) = inode.get_writer() {
+                        writer.submit_writes().await;
+                    }
                     let _ = state.refresh_size(&inode).await;
                 }
             }
@@ -104,7 +107,7 @@ impl MountState {
         self.write_reply_lock.stop_operations(timeout).await;
     }
 
-    /// Does what closing every descriptor would. All data is committed already, so a failure is only printed.
+    /// Does what closing every descriptor would. A failure is only printed, because their own closes fail with `ENOTCONN`.
     pub(crate) async fn close_files(&self) {
         let open_files = std::mem::take(&mut *self.open_files.lock());
         join_all(open_files.values().map(|inode| inode.store_modification_time())).await;

@@ -3,7 +3,7 @@
 //!
 //! Consistency between hosts rests on three choices. The kernel caches no name and no file's attributes. Reads and
 //! writes bypass the page cache, and each write is committed before it returns. The pages of mappings expire, and every
-//! open and sync drops them.
+//! open and sync drops them. `write_back.rs` relaxes the second choice.
 
 use std::ffi::OsStr;
 use std::io;
@@ -41,8 +41,7 @@ use crate::state::{
 };
 use crate::transfers::{ReadTarget, WriteTarget};
 
-const NAME_LIFETIME: Duration = Duration::ZERO;
-/// No signal interrupts a close, so it waits only this long for the modification time to be stored.
+/// A close cannot be repeated, so it waits only this long for the modification time to be stored.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// One `copy_file_range` is one commit of up to this length.
 const COPY_BYTES_MAX: u64 = 8 << 20;
@@ -360,6 +359,11 @@ impl AsyncFilesystem for Operations {
                 inode.check_truncation(size)?;
                 state.truncate_file(&inode, size).await?;
             }
+            // Earlier writes must not clear the new set-ID bits.
+            if attributes.mode.is_some() {
+                inode.wait_for_writes().await?;
+                inode.get_writer().inspect(|writer| writer.set_mode_update(None));
+            }
             // Otherwise the close would replace the time, on account of earlier writes.
             if attributes.modification_time.is_some() {
                 let _guard = inode.time_lock.write().await;
@@ -463,6 +467,7 @@ impl AsyncFilesystem for Operations {
         let new_name = new_name.as_bytes().to_vec();
         let file_system = self.state.restrict_file_system(context).await;
         let rename = |state: Arc<MountState>| async move {
+            state.check_rename_source(parent, &name).await?;
             let destroyed = Mutex::new(None);
             // A process may be between its lookup and its open, so a replaced file stays until the kernel forgets it.
             let is_referenced = |node: Node| {
@@ -582,9 +587,14 @@ impl AsyncFilesystem for Operations {
             return Err(inode.reject_page_write());
         }
         let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        self.state
-            .serve_write(context, &inode, (handle, open_flags), offset, Bytes::from_owner(data), clears_set_id_bits)
-            .await?;
+        let data = Bytes::from_owner(data);
+        if self.state.is_queued_write(open_flags) {
+            self.state.queue_write(context, (inode.clone(), handle), offset, data, clears_set_id_bits).await?;
+        } else {
+            inode.get_queue(handle)?.check_failure().map_err(report_error)?;
+            self.state.serve_write(context, &inode, (handle, open_flags), offset, data, clears_set_id_bits).await?;
+            self.state.record_committed_write();
+        }
         inode.kernel_size.lock().finish_increase(offset + u64::from(byte_count));
         Ok(byte_count)
     }
@@ -620,8 +630,10 @@ impl AsyncFilesystem for Operations {
         Ok(byte_count as u64)
     }
 
-    async fn flush(&self, _: &RequestContext, number: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
+    async fn flush(&self, context: &RequestContext, number: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
         let inode = self.state.get_inode(number)?;
+        // If the caller is killed, `release` waits instead.
+        run_cancellable(context, Repetition::Unsafe, self.state.commit_queue(&inode, handle)).await?;
         // The task starts at once, so the time is stored even if the timeout expires behind other detached changes.
         let store_time = inode.store_modification_time();
         let task = tokio::spawn(async move {
@@ -640,13 +652,18 @@ impl AsyncFilesystem for Operations {
         _: Option<LockOwner>,
         _: bool,
     ) -> Result<()> {
-        self.state.remove_descriptor(&*self.state.get_inode(number)?, handle).await;
+        let inode = self.state.get_inode(number)?;
+        if inode.get_queue(handle)?.has_unsynced_writes() {
+            let _ = self.state.commit_queue(&inode, handle).await;
+        }
+        self.state.remove_descriptor(&inode, handle).await;
         Ok(())
     }
 
     async fn fsync(&self, context: &RequestContext, number: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
         let inode = self.state.get_inode(number)?;
         let sync = |state: Arc<MountState>| async move {
+            state.commit_queue(&inode, handle).await?;
             inode.invalidate_caches().await;
             state.read_attributes(&inode).await?;
             let guard = inode.time_lock.read().await;
@@ -724,6 +741,6 @@ fn build_entry(attributes: FileAttr, reference: InodeReference<'_>) -> EntryResp
     // `fuser` sends one value as the id and as the inode number, so `getattr` must restore the latter.
     let lifetime =
         if reference.id == attributes.ino { reference.state.get_lifetime(&attributes) } else { Duration::ZERO };
-    let id = reference.transfer_to_kernel();
-    EntryResponse::new(lifetime, NAME_LIFETIME, FileAttr { ino: id, ..attributes }, Generation(0))
+    let (name_lifetime, id) = (reference.state.get_name_lifetime(), reference.transfer_to_kernel());
+    EntryResponse::new(lifetime, name_lifetime, FileAttr { ino: id, ..attributes }, Generation(0))
 }

@@ -11,6 +11,7 @@ use epochstore_files::{DirectoryEntry, File, FileError, FileSystem, Node, NodeKi
 use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, OpenFlags};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
 use tokio::sync::OwnedRwLockWriteGuard;
@@ -23,6 +24,7 @@ use crate::interrupts::{DetachedChanges, Repetition, wait_for_interruption};
 use crate::lookups::LookupHistory;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
+use crate::write_back::WriteBack;
 
 /// The transfer size that `stat` recommends, which is the kernel's default limit of one request.
 pub(crate) const TRANSFER_BYTES: u32 = 1 << 20;
@@ -32,6 +34,8 @@ const WRITE_ONLY_TRANSFER_BYTES: u32 = 16 << 20;
 const CALL_BUDGET_BYTES: usize = 256 << 20;
 /// A directory's attributes cost a request per shard, and every path needs them.
 const DIRECTORY_ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+/// A snapshot's names and attributes outlast its deletion by up to this time.
+const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(1);
 /// `statfs` asks every server, so its result is reused for this long.
 const SPACE_LIFETIME: Duration = Duration::from_secs(10);
 /// Inode numbers have 63 bits.
@@ -57,6 +61,7 @@ pub(crate) struct MountState {
     pub(crate) call_budget: Arc<WriteBudget>,
     pub(crate) blocking_calls: BlockingCalls,
     pub(crate) lookup_history: LookupHistory,
+    pub(crate) write_back: Option<WriteBack>,
     next_handle: AtomicU64,
     /// Each inode with the count of its references. Those to a replacement id also count for the inode number.
     inodes: Mutex<HashMap<INodeNo, (Arc<Inode>, u64)>>,
@@ -93,7 +98,7 @@ impl Drop for InodeReference<'_> {
 }
 
 impl MountState {
-    pub(crate) fn new(file_system: FileSystem, mount_directory: PathBuf) -> Self {
+    pub(crate) fn new(file_system: FileSystem, mount_directory: PathBuf, has_write_back: bool) -> Self {
         Self {
             file_system,
             mount_directory,
@@ -108,6 +113,7 @@ impl MountState {
             call_budget: WriteBudget::new(CALL_BUDGET_BYTES),
             blocking_calls: BlockingCalls::default(),
             lookup_history: LookupHistory::default(),
+            write_back: has_write_back.then(WriteBack::default),
             next_handle: AtomicU64::new(0),
             inodes: Mutex::new([(INodeNo::ROOT, (Arc::new(Inode::new(Node::ROOT, None)), 1))].into()),
             subdirectories: Mutex::default(),
@@ -230,15 +236,15 @@ impl MountState {
     pub(crate) fn add_descriptor(
         &self,
         inode: &Arc<Inode>,
-        (reader, flags): (File, OpenFlags),
+        (file, flags): (File, OpenFlags),
         page_cache: Option<Arc<PageCache>>,
     ) -> Result<(FileHandle, Option<Arc<PageCache>>)> {
         // The task of the kernel's last `forget` can overtake that of `release`.
-        let handle = self.allocate_handle();
+        let (handle, reader) = (self.allocate_handle(), file.duplicate_handle().map_err(report_error)?);
         self.add_reference(inode.node)?.transfer_to_kernel();
         let mut open_files = self.open_files.lock();
         open_files.insert(inode.node, inode.clone());
-        Ok((handle, inode.add_descriptor(handle, (reader, flags), page_cache)))
+        Ok((handle, inode.add_descriptor(handle, (reader, file), flags, page_cache)))
     }
 
     pub(crate) async fn remove_descriptor(&self, inode: &Inode, handle: FileHandle) {
@@ -263,12 +269,12 @@ impl MountState {
     /// Returns how long the kernel caches attributes. A file's stale size would be a false end of file, and a directory
     /// that can move needs a request before each `..`.
     pub(crate) fn get_lifetime(&self, attributes: &FileAttr) -> Duration {
-        let is_immovable = attributes.ino == INodeNo::ROOT || self.is_snapshot();
-        if attributes.kind == FileType::Directory && is_immovable {
-            DIRECTORY_ATTRIBUTE_LIFETIME
-        } else {
-            Duration::ZERO
-        }
+        if attributes.ino == INodeNo::ROOT { DIRECTORY_ATTRIBUTE_LIFETIME } else { self.get_name_lifetime() }
+    }
+
+    /// Returns how long the kernel caches a name. Only its deletion changes a snapshot.
+    pub(crate) fn get_name_lifetime(&self) -> Duration {
+        if self.is_snapshot() { SNAPSHOT_LIFETIME } else { Duration::ZERO }
     }
 
     pub(crate) async fn get_cached_attributes(&self, inode: &Inode) -> Result<FileAttr> {
@@ -307,7 +313,11 @@ impl MountState {
             Some(file) => file,
             None => self.file_system.open_node(inode.node, true).await.map_err(report_error)?,
         };
-        file.set_size(size).await.map_err(report_error)
+        file.set_size(size).await.map_err(report_error)?;
+        if size == 0 {
+            self.forget_lost_writes(inode.node);
+        }
+        Ok(())
     }
 
     /// Updates the kernel's size, at which `copy_file_range` ends without asking for a current one.
@@ -318,7 +328,11 @@ impl MountState {
     }
 
     pub(crate) async fn fetch_attributes(&self, inode: &Inode) -> Result<FileAttr> {
-        Ok(self.record_observation(inode, self.file_system.observe_node(inode.node).await.map_err(report_error)?))
+        // A write leaves the queue only after its commit, so this order misses none.
+        let queued_end = OptionFuture::from(inode.get_writer().as_ref().map(File::find_queued_end)).await;
+        let mut observed = self.file_system.observe_node(inode.node).await.map_err(report_error)?;
+        observed.metadata.size = observed.metadata.size.max(queued_end.unwrap_or(0));
+        Ok(self.record_observation(inode, observed))
     }
 
     /// Keeps `observed` for an open, and returns its attributes.

@@ -60,6 +60,9 @@ impl Inode {
         let bytes = &mut buffer.as_mut()[..length as usize];
         let read = async {
             match target {
+                ReadTarget::CallerBuffer if state.is_cached_read(open_flags) => {
+                    return self.read_cached_bytes(handle, offset, bytes).await;
+                }
                 ReadTarget::CallerBuffer => return self.read_call_part(state, context, handle, offset, bytes).await,
                 _ if self.is_immutable() => {}
                 // No mapping causes this read. `EINVAL` makes programs use `read` instead.

@@ -35,10 +35,13 @@ pub struct Arguments {
     /// Grant flock and fcntl locks, although they exclude only the processes that use this mount
     #[arg(long)]
     local_locks: bool,
+    /// Queue writes until fsync, close or rename, and cache reads until the next open, as NFS does
+    #[arg(long, conflicts_with = "snapshot")]
+    write_back: bool,
 }
 
 pub async fn run_command(context: &Context, arguments: Arguments) -> Result<()> {
-    let Arguments { container: name, directory, snapshot, allow_other, timeout, local_locks } = arguments;
+    let Arguments { container: name, directory, snapshot, allow_other, timeout, local_locks, write_back } = arguments;
     let mut session_options = SessionOptions::default();
     session_options.timeout = timeout.unwrap_or(session_options.timeout);
     ensure!(!session_options.timeout.is_zero(), "timeout=0 would fail every call; it must be positive");
@@ -46,7 +49,7 @@ pub async fn run_command(context: &Context, arguments: Arguments) -> Result<()> 
     let mut signals = TerminationSignals::register_unless_ignored()?;
     // Even with `RLIMIT_CORE=0`, a dump keeps `/dev/fuse` open until all threads stop, and one may wait for this mount.
     disable_core_dumps()?;
-    let options = MountOptions { snapshot, allows_other_users: allow_other, has_local_locks: local_locks };
+    let options = MountOptions { snapshot, allows_other_users: allow_other, has_local_locks: local_locks, has_write_back: write_back };
     let result = serve_mount(container, &directory, &options, signals.wait_for_signal()).await;
     result.with_context(|| format!("the FUSE mount of container {name:?} at {} failed", directory.display()))
 }
