@@ -1,6 +1,7 @@
 """Mounts of containers. They need /dev/fuse, and root or fusermount3. Two mounts of one container act as two hosts."""
 
 import contextlib
+import os
 import subprocess
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -44,6 +45,9 @@ def start_mount(
     """Mount a container of the default pool on the new `directory`, and call `stop_mount` after the block."""
     path = Path(directory).absolute()
     path.mkdir()
+    # The runner sets this for the cases of write_back.tsv.
+    if os.environ.get("CASE_WRITE_BACK") == "1" and "--snapshot" not in arguments:
+        arguments = (*arguments, "--write-back")
     mount = Mount(path, subprocess.Popen(["epochstore", "mount", container_name, path, *arguments]))
     try:
         assert_true(wait_until(path.is_mount, 30), f"unexpected failure to mount {directory} within timeout=30 s")

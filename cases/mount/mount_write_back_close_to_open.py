@@ -7,7 +7,7 @@ import os
 import random
 
 from files_support import mount_container
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import MIB, assert_equal, assert_true, run_case
 
 

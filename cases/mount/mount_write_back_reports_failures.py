@@ -8,7 +8,7 @@ import os
 from functools import partial
 
 from files_support import mount_container
-from operator_support import pause_servers
+from harness.process_faults import pause_servers
 from support import assert_equal, retry_call, run_case
 
 

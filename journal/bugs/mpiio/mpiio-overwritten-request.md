@@ -15,7 +15,6 @@ and MPI leaves their result undefined. Blocking collective transfers first compl
 Rewriting the part without that round can replace a later write. Failing on overlapping ranges alone refuses interleaved views.
 
 **Cost.** A copy of each non-blocking collective write that starts while another is pending, and a read if their ranges overlap.
-The read cannot tell an earlier write from a later one, so another rank's overwrite before this rank's wait then fails too.
 
 **Tests.** mpiio_nonblocking_write_precedes_blocking, mpiio_pending_collective_writes_reordered, and
 `test_overwritten_requests` and `test_interleaved_requests` in mpiio/tests/ordering.c.

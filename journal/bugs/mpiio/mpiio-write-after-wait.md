@@ -12,10 +12,14 @@ rank's later write preceded that read, and was taken for a loss.
 **Rejected.** A second barrier after the read deadlocks if a rank blocks in another call before its wait. A reduction of accumulated
 ranges, as for blocking writes, exempts only ranks that stay within one segment.
 
-**Open.** A range covers the gaps of a view, and those between a rank's queued blocking writes. A part within another rank's range
-is still read back, and a later write without a sync can then fail it (mpiio_write_precedes_read_back). MPI leaves the result of that
-write undefined. The failure is reported, whereas a write was lost silently without the read, so the read stays.
+**Second fix.** A range covers the gaps of a view, and those between a rank's queued blocking writes, so a part within it is still read
+back, and a later write failed it (mpiio_write_precedes_read_back). The barrier now also gathers each rank's commit epoch. A rank that
+completes its request commits above their maximum from then on. A differing byte is a loss only if it had that value at the maximum.
+Gathering exact layouts was rejected: their lengths need a round of their own, which has the same deadlock.
 
-**Cost.** A pending request receives and holds 32 bytes per rank, which is 1.3 MB with 40,000 ranks. It was a reduction of 16 bytes.
+**Open.** Nothing keeps that epoch readable, because it is known only at the wait. If the wait comes after the history window, a later
+write still fails the request (mpiio_write_precedes_late_read_back). MPI leaves the result of that write undefined, and the failure is reported.
 
-**Tests.** mpiio_write_after_wait_aborts_job, and `test_write_after_wait` in mpiio/tests/ordering.c.
+**Cost.** A pending request receives and holds 40 bytes per rank, which is 1.6 MB with 40,000 ranks. It was a reduction of 16 bytes.
+
+**Tests.** mpiio_write_after_wait_aborts_job, mpiio_write_precedes_read_back, and `test_write_after_wait` in mpiio/tests/ordering.c.
