@@ -152,6 +152,8 @@ current ones.
 - [file-write-times](file-write-times.md): storing the modification time before a write, and why not in its commit.
 - [mount-node-ids](mount-node-ids.md): other hosts' renames, `..` and the kernel's cache of names.
 - [mount](mount.md): committing each write, keeping the kernel's zero padding out of reads, and signals.
+- [mount-write-back](mount-write-back.md): close-to-open consistency, and lost writes that programs ignore.
+- [file-byte-cache](file-byte-cache.md): caching short reads without a leased epoch.
 - [boxes-and-runs](boxes-and-runs.md): gets and coverage without work per element or per pair of boxes.
 - [overwritten-units](overwritten-units.md): which equal streams a commit drops, and who frees overwritten units.
 - [finished-and-late-writers](finished-and-late-writers.md): flushes inside a block, the writer count, and late puts.

@@ -70,7 +70,7 @@ class Session:
 
     def store_costs(self) -> None:
         names = {path.stem for path in find_cases(CASES_DIRECTORY)} | {job.name for job in list_suite_jobs()}
-        update_costs(self.costs, names)
+        update_costs(self.costs, names | {f"{name}_with_write_back" for name in names})
 
     def print_report(self) -> int:
         """Return the exit status."""

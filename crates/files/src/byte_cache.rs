@@ -18,7 +18,7 @@ const WINDOW_BYTES_MIN: u64 = 64 << 10;
 const WINDOW_BYTES_MAX: u64 = 1 << 20;
 const WINDOW_GROWTH_FACTOR: u64 = 4;
 const WINDOW_COUNT_MAX: usize = 8;
-/// A read that begins further after the previous one starts no window.
+/// A read that is further from the previous one starts no window.
 const GAP_BYTES_MAX: u64 = 32 << 10;
 /// A read of this length gains nothing from a window.
 const DIRECT_READ_BYTES_MIN: u64 = 256 << 10;
@@ -32,7 +32,7 @@ pub(crate) struct ByteCache {
     version: u64,
     /// The size of the file, once a read has reached its end. The windows have zeros from there on.
     size: Option<u64>,
-    /// Disjoint. The most recently used is first.
+    /// The most recently used is first. Writes keep overlapping ones equal.
     windows: VecDeque<Window>,
     /// The last read that started no window.
     direct_range: Range<u64>,
@@ -86,14 +86,21 @@ impl ByteCache {
             return None;
         }
         let mut ranges = self.windows.iter().map(|window| &window.range).chain([&self.direct_range]);
-        let previous =
-            ranges.find(|range| !range.is_empty() && (range.start..=range.end + GAP_BYTES_MAX).contains(&missing.start))?;
+        let previous = ranges.find(|range| {
+            !range.is_empty() && missing.start <= range.end + GAP_BYTES_MAX && range.start <= missing.end + GAP_BYTES_MAX
+        })?;
+        let length = (previous.end - previous.start).saturating_mul(WINDOW_GROWTH_FACTOR);
+        let length = length.clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
+        if missing.start < previous.start {
+            // NetCDF moves its variables from the end of the file backwards when the header grows.
+            let end = missing.end.max(previous.start);
+            return Some(end.saturating_sub(length).min(missing.start)..end);
+        }
         // Adjacent windows are a sequence for the read-ahead.
         let start = missing.start.min(previous.end);
-        let length = (previous.end - previous.start).saturating_mul(WINDOW_GROWTH_FACTOR);
         // Finding the end of the file can involve every group.
         let end_max = size_hint.filter(|&size| size >= missing.end && self.size.is_none()).unwrap_or(FILE_BYTES_MAX);
-        Some(start..(start + length.clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)).clamp(missing.end, end_max))
+        Some(start..(start + length).clamp(missing.end, end_max))
     }
 
     fn record_size(&mut self, size: u64) {
@@ -102,7 +109,7 @@ impl ByteCache {
     }
 
     fn insert_window(&mut self, window: Window) {
-        self.windows.retain(|other| intersect_ranges(&other.range, &window.range).is_empty());
+        self.windows.retain(|other| other.bytes.strong_count() > 0);
         self.windows.truncate(WINDOW_COUNT_MAX - 1);
         self.windows.push_front(window);
     }

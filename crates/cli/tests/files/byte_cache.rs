@@ -56,7 +56,7 @@ pub async fn check_cached_model(tree: &FileSystem, seed: u64) {
             }
             _ => {
                 assert_cached_read(reader, &writer, &model, offset, length).await;
-                offset += if random.random() { length.min(50_000) } else { 0 };
+                offset = (offset + random.random_range(0..3) * length.min(30_000)).saturating_sub(length.min(30_000));
             }
         }
     }

@@ -1,0 +1,32 @@
+# Short reads of files
+
+## Problem
+
+Each read of a file made a lookup, so that it saw every acknowledged write. HDF5's independent reads fetch one row per call, and a
+restart of 208 MB took 229 s. A mount's reads of 4 KiB had the same cost. MPI-IO and NFS both promise less: a read must see only the
+writes that a synchronization has ordered before it.
+
+## Options
+
+| option | assessment |
+|---|---|
+| reuse lookups for a time | Rejected earlier. A message can arrive within any lifetime. |
+| read at one leased epoch, renewed at each ordering call | Not built. An epoch that covers all writes of a shared file costs a request to every group, and a lease costs a commit of the pool service. Each rank would pay both at each broadcast. |
+| fixed blocks of 1 MiB | Not built. A program that alternates short reads and messages would fetch 1 MiB for each. |
+| windows that grow from the read's own length, and expire without a request | Chosen. The first read after an expiry costs what it did before, and nothing needs an old epoch. |
+
+The price is that a cached read can combine windows of different epochs. MPI leaves concurrent accesses undefined outside atomic mode,
+and NFS has the same with its pages. Windows are charged to the connection's read-ahead budget; without room, a read is not cached.
+
+## When MPI-IO's cache expires
+
+Writes are committed *before* a call from which another rank can learn something. The guess that the same list serves reads was wrong: a reader
+learns at the *end* of a call, and also from waits, tests and probes, which commit nothing. Each of them increments one counter when it returns.
+
+A sync of a read-only handle used to discard its read-ahead, so merged reads had none. That was unnecessary, because each uncached read validates prefetched bytes
+with its own lookup.
+
+## Backward reads
+
+The first version started windows only forwards. Classic NetCDF moves all variables backwards in steps of 8 KiB when its header grows, so 1,495 reads took 1.7 s
+of a 2.3 s write on a mount. Windows now grow in both directions.
