@@ -87,7 +87,9 @@ impl ByteCache {
         }
         let mut ranges = self.windows.iter().map(|window| &window.range).chain([&self.direct_range]);
         let previous = ranges.find(|range| {
-            !range.is_empty() && missing.start <= range.end + GAP_BYTES_MAX && range.start <= missing.end + GAP_BYTES_MAX
+            !range.is_empty()
+                && missing.start <= range.end + GAP_BYTES_MAX
+                && range.start <= missing.end + GAP_BYTES_MAX
         })?;
         let length = (previous.end - previous.start).saturating_mul(WINDOW_GROWTH_FACTOR);
         let length = length.clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);

@@ -293,7 +293,8 @@ impl File {
 
     /// Returns a read-only handle of the file's state at `epoch`, without any request. Nothing keeps that epoch readable.
     pub fn open_at_epoch(&self, epoch: Epoch) -> Result<Self> {
-        let handle = FileHandle { snapshot_epoch: Some(epoch), is_writable: false, size: None, ..self.0.handle.clone() };
+        let handle =
+            FileHandle { snapshot_epoch: Some(epoch), is_writable: false, size: None, ..self.0.handle.clone() };
         self.0.file_system.attach_file(handle)
     }
 

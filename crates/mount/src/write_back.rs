@@ -81,7 +81,10 @@ impl MountState {
         let Some(write_back) = &self.write_back else { return Ok(()) };
         let queue = inode.get_queue(handle)?;
         let Err(errno) = queue.wait_for_writes().await.map_err(report_error) else { return Ok(()) };
-        write_back.incomplete_files.lock().insert(inode.node, IncompleteFile { errno, path_nodes: self.list_path_nodes(inode) });
+        write_back
+            .incomplete_files
+            .lock()
+            .insert(inode.node, IncompleteFile { errno, path_nodes: self.list_path_nodes(inode) });
         write_back.has_failed.store(true, Ordering::SeqCst);
         // This ends the refusal of other files' renames.
         let _ = queue.sync_writes().await;

@@ -49,7 +49,12 @@ pub async fn run_command(context: &Context, arguments: Arguments) -> Result<()> 
     let mut signals = TerminationSignals::register_unless_ignored()?;
     // Even with `RLIMIT_CORE=0`, a dump keeps `/dev/fuse` open until all threads stop, and one may wait for this mount.
     disable_core_dumps()?;
-    let options = MountOptions { snapshot, allows_other_users: allow_other, has_local_locks: local_locks, has_write_back: write_back };
+    let options = MountOptions {
+        snapshot,
+        allows_other_users: allow_other,
+        has_local_locks: local_locks,
+        has_write_back: write_back,
+    };
     let result = serve_mount(container, &directory, &options, signals.wait_for_signal()).await;
     result.with_context(|| format!("the FUSE mount of container {name:?} at {} failed", directory.display()))
 }

@@ -1,8 +1,8 @@
 //! Directories and files: a model of one file's bytes, and races between changes of the tree.
 
+mod byte_cache;
 #[path = "../common/mod.rs"]
 pub mod common;
-mod byte_cache;
 mod consistency;
 
 use std::time::Duration;
