@@ -13,10 +13,16 @@ GIBIBYTE = 1 << 30
 CODING_OVERHEAD = 1.125
 
 
+def round_number(text: str) -> float:
+    """Keep three decimals, and at least four significant digits."""
+    number = float(text)
+    return round(number, 3) if abs(number) >= 1 else float(f"{number:.4g}")
+
+
 def print_result(result: Record) -> None:
-    """Print one line of JSON, with four significant digits, and the load average against which to read its times."""
+    """Print one line of JSON, with the load average against which to read its times."""
     text = json.dumps(result | {"load_average": round(os.getloadavg()[0], 1)})
-    print(json.dumps(json.loads(text, parse_float=lambda number: float(f"{float(number):.4g}"))), flush=True)
+    print(json.dumps(json.loads(text, parse_float=round_number)), flush=True)
 
 
 def print_record(label: str, **fields: object) -> None:

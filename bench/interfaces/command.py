@@ -9,7 +9,7 @@ evicted from the page cache before each read. Its inodes and directory entries s
 
 Needs `epochstore` on PATH, the Python package with its extra `test`, Open MPI, gfortran, /dev/fuse, and pkg-config
 entries for epochstore, hdf5-openmpi, pnetcdf and netcdf-fortran. nccopy and the Python packages adios2 and icechunk
-are optional peers.
+are optional peers. As root, Open MPI needs OMPI_ALLOW_RUN_AS_ROOT=1 and OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1.
 """
 
 from __future__ import annotations

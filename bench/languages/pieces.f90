@@ -29,7 +29,7 @@ program pieces
   call start_phase()
   call epochstore_begin_checkpoint(run, 1, checkpoint)
   do index = 1, variable_count
-    call epochstore_define(checkpoint, fields(index)%name, EPOCHSTORE_FLOAT64, shape(ramp))
+    call epochstore_define(checkpoint, fields(index)%name, EPOCHSTORE_FLOAT64, shape(expected))
     call epochstore_put(checkpoint, fields(index)%name, fields(index)%values, start=[1, 1, 1])
   end do
   call epochstore_commit(checkpoint)
