@@ -8,9 +8,9 @@ answered with StaleHandle, and the retry timer, which started before the transfe
 """
 
 import os
-import sys
 
 from file_job_support import run_mpi_python
+from harness.namespaces import enter_network_namespace
 from support import IS_CONTROL, assert_true, run_case, run_process
 
 PROGRAM = """
@@ -51,8 +51,5 @@ def check_behaviour(pool):
 
 
 if __name__ == "__main__":
-    if "CASE_HAS_NETWORK_NAMESPACE" not in os.environ:
-        os.environ["CASE_HAS_NETWORK_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
-    run_process("ip", "link", "set", "lo", "up", check=True)
+    enter_network_namespace()
     run_case(check_behaviour)

@@ -9,11 +9,11 @@ import contextlib
 import mmap
 import os
 import signal
-import sys
 import time
 from pathlib import Path
 
 from files_support import PROCESSES, mount_container, open_abort_files
+from harness.namespaces import enter_mount_namespace
 from harness.process_faults import pause_servers
 from support import IS_CONTROL, MIB, LocalPool, assert_true, run_case, wait_until
 
@@ -72,7 +72,5 @@ def check_behaviour(pool: LocalPool) -> str:
 
 
 if __name__ == "__main__":
-    if "CASE_HAS_MOUNT_NAMESPACE" not in os.environ:
-        os.environ["CASE_HAS_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
+    enter_mount_namespace()
     run_case(check_behaviour)

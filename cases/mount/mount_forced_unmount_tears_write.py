@@ -7,10 +7,10 @@ Kind: a forced unmount; the caller leaves its call, so the mount takes the reque
 import contextlib
 import os
 import random
-import sys
 from pathlib import Path
 
 from files_support import PROCESSES, mount_container
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, LocalPool, assert_true, run_case, run_process, wait_until
 
 ROUND_COUNT, PROCESS_COUNT = 6, 4
@@ -52,7 +52,5 @@ def check_behaviour(pool: LocalPool) -> str:
 
 
 if __name__ == "__main__":
-    if "CASE_HAS_MOUNT_NAMESPACE" not in os.environ:
-        os.environ["CASE_HAS_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
+    enter_mount_namespace()
     run_case(check_behaviour)

@@ -5,27 +5,11 @@ container or under Yama. Its `fstat` has already returned the new size. c6b619c 
 Control: the mount shares the program's PID namespace. Kind: plain use. The case needs root.
 """
 
-import contextlib
 import os
-import subprocess
-from pathlib import Path
 
 from files_support import mount_container
-from support import IS_CONTROL, assert_equal, assert_true, run_case, run_process, wait_until
-
-
-@contextlib.contextmanager
-def mount_without_tracing(*arguments):
-    directory = Path("first").absolute()
-    directory.mkdir()
-    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
-    process = subprocess.Popen([*prefix, "epochstore", "mount", "run", directory, *arguments])
-    try:
-        assert_true(wait_until(directory.is_mount, timeout_seconds=30), "unexpected failure of the mount")
-        yield directory
-    finally:
-        run_process("fusermount3", "-u", "-z", directory)
-        process.kill()
+from mount_support import mount_without_tracing
+from support import assert_equal, run_case
 
 
 def check_behaviour(pool):

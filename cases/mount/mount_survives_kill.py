@@ -7,10 +7,10 @@ Kind: a killed mount; its thread waits in the kernel for the page, and keeps ope
 import mmap
 import os
 import signal
-import sys
 import time
 
 from files_support import PROCESSES, mount_container, open_abort_files
+from harness.namespaces import enter_mount_namespace
 from harness.process_faults import pause_servers
 from support import IS_CONTROL, MIB, assert_true, run_case, wait_until
 
@@ -40,7 +40,5 @@ def check_behaviour(pool):
 
 
 if __name__ == "__main__":
-    if "CASE_HAS_MOUNT_NAMESPACE" not in os.environ:
-        os.environ["CASE_HAS_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
+    enter_mount_namespace()
     run_case(check_behaviour)

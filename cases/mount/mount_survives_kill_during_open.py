@@ -6,13 +6,13 @@ Kind: a killed mount; its thread waits for that lookup, and keeps open the conne
 
 import contextlib
 import os
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from files_support import mount_container, open_abort_files
 from harness.mounts import Mount
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, LocalPool, assert_true, run_case, wait_until
 
 ROUND_COUNT, FILE_COUNT, THREAD_COUNT = 10, 128, 32
@@ -48,7 +48,5 @@ def check_behaviour(pool: LocalPool) -> str:
 
 
 if __name__ == "__main__":
-    if "CASE_HAS_MOUNT_NAMESPACE" not in os.environ:
-        os.environ["CASE_HAS_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
+    enter_mount_namespace()
     run_case(check_behaviour)

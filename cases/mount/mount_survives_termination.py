@@ -8,11 +8,11 @@ Kind: plain use; the mount exits while one of its threads waits for a page whose
 import mmap
 import os
 import re
-import sys
 import time
 from pathlib import Path
 
 from files_support import PROCESSES, mount_container
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, CaseFailure, run_case, run_process, wait_until
 
 ROUND_COUNT = 40
@@ -78,7 +78,5 @@ def check_behaviour(pool):
 
 
 if __name__ == "__main__":
-    if "CASE_HAS_MOUNT_NAMESPACE" not in os.environ:
-        os.environ["CASE_HAS_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
+    enter_mount_namespace()
     run_case(check_behaviour)

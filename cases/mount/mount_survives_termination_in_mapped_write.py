@@ -10,11 +10,11 @@ never answer.
 import mmap
 import os
 import random
-import sys
 import time
 from pathlib import Path
 
 from files_support import PROCESSES, mount_container, open_abort_files
+from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, CaseFailure, run_case, run_process, wait_until
 
 ROUND_COUNT, FILE_BYTES = 40, 32 * MIB
@@ -63,7 +63,5 @@ def check_behaviour(pool):
 
 
 if __name__ == "__main__":
-    if "CASE_HAS_MOUNT_NAMESPACE" not in os.environ:
-        os.environ["CASE_HAS_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
+    enter_mount_namespace()
     run_case(check_behaviour)
