@@ -176,6 +176,7 @@ current ones.
 - [simulating-production-clients](simulating-production-clients.md): one paused runtime per simulated process, and the faults that it found.
 - [tiny-thresholds](tiny-thresholds.md): seeded tiny values for the sizes that select a method, and the differential test of checkpoints.
 - [test-duration](test-duration.md): one queue for all tests, scheduled by measured cost.
+- [test-harness](test-harness.md): one library for pools, links and faults, and one benchmark driver.
 - [unreadable-data](unreadable-data.md): how a commit and an operator learn what has lost data.
 - [checkpoint-review](checkpoint-review.md): a model-labelled review of the fixes to checkpoints.
 - [file-review](file-review.md): the same for files, the mount and MPI-IO.

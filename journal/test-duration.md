@@ -54,6 +54,22 @@ The queue uses 9,400 CPU s, which is 290 s of 32 cores.
 - **The extension in the product's build** would leave `pip install` untested.
 - **Failing every expected failure that passes.** Four did not occur in the first run. Only deterministic ones fail then.
 
+## Where the remaining time goes
+
+A later run took 239 s for builds and 690 s for the queue, which used 12,850 CPU s. Its table replays in 626 s, and its reservations alone
+need 617 s of 32 cores. A better order therefore gains at most 9 s; only smaller reservations or less work shorten it.
+
+| reservation | core seconds | used |
+|---|---|---|
+| the two Python suites | 3,660 | 85% |
+| the six Rust test jobs | 2,960 | 56% |
+| other jobs with cores of their own, mostly cases that measure time | 3,160 | not summed |
+| all other jobs | 9,970 | not summed |
+| each job without a row in the table | 156, or 5 s of the queue | |
+
+In a sixth of the Python tests, with the dev profile, the servers took over half of the CPU time, spread over many tests. Fewer groups
+in their pool might reduce it, but also the operations that cross groups, so that was not tried.
+
 ## Do the race cases still detect their bugs?
 
 Eleven cases of races in c6b619c ran against that commit, with the new profile, tmpfs and core sets. Ten failed with their bugs' symptoms:
