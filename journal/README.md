@@ -23,6 +23,7 @@ current ones.
 - [fused-encoding](fused-encoding.md): checksums and parities in one pass.
 - [block-codec](block-codec.md): predictors and bit packing that match entropy coders, and the compression settings.
 - [checkpoint-fixed-costs](checkpoint-fixed-costs.md): defines, schemas, tickets and round trips that do not depend on a checkpoint's bytes.
+- [checkpoint-timeline](checkpoint-timeline.md): how a slow checkpoint names its ranks and servers.
 - [shared-commit](shared-commit.md): the commit that completes while the model computes.
 - [close-records](close-records.md): the evidence that a checkpoint's writers have finished, and its cost.
 - [tile-placement](tile-placement.md): placement by tile against placement by writer, on six workloads and two pool sizes.

@@ -26,9 +26,12 @@ the count, which must not be told that its data is in the checkpoint. This was f
 | A put through a copy lost to the first process's earlier put. | That process had started the commit before it made the copy, so its puts had the highest possible ticket. | It draws a ticket in a shared commit, and Python still flushes it before a copy. | `export_after_shared_commit_start` |
 | Such a copy did not find the first process's variables. | A closed handle publishes nothing. | The start publishes if no export has. | the same |
 | An MPI job waited forever, with all ranks alive. | A rank that the pool refuses cannot store its failure. | Each test, and a wait once per second, passes it to rank 0 by a reduction. A report that gets `NoSpace` is now repeated too. | `mpi_rank_cannot_report_failure` |
+| Without MPI, a rank that the pool refuses waited forever itself, so its process never ended the job. | Its wait returned only the commit's result. | It returns the denial at once. | `shared_commit_rank_cannot_report_failure` |
 | Writers polled forever after an outage had failed the commit. | The result and the abort got 1 s, so the attempt stayed open. | The result's write is repeated in the background. | `shared_commit_fails_during_outage` |
 
-**Limits.** A rank that cannot reach the pool repeats its failure report only while its process lives.
+**Limits.** A rank that cannot reach the pool repeats its failure report only while its process lives. Without MPI, a refused rank is a missing one to the others.
+The only trace that a read-only credential can leave is a lease. Failing a commit on that would give readers power over writers, or need a secret in the handle,
+and would not cover a revoked credential or one of another container.
 
 ## Blocked time
 

@@ -24,6 +24,7 @@ use crate::names::{ATTEMPTS_DKEY, AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
 use crate::retention::list_superseded;
 use crate::run::index_checkpoints;
+use crate::write::measure_attempt_age;
 use crate::{CheckpointWriter, Run};
 
 /// This many of the latest abandoned attempts stay listed.
@@ -78,6 +79,7 @@ impl Run {
             attempt,
             access: plan.continuation.access,
             creation_epoch: Epoch::ZERO,
+            begin_end_milliseconds: 0,
             restored_version,
             cold_start_branch: self.get_container().get_pool().get_session().get_cold_start_branch(),
             map_version: self.get_container().get_pool().get_session().get_placement().get_map().version,
@@ -130,6 +132,7 @@ impl Run {
             self.apply_retention(&required_checkpoints).await.map_err(Error::mark_possibly_applied)?;
         }
         lifecycle.update_state(|state| state.record_ready(step, plan, !ownership.inherited_arrays.is_empty()));
+        ownership.begin_end_milliseconds = measure_attempt_age(self.get_container(), serial);
         let writer = CheckpointWriter::from_ownership(ownership);
         Ok(CheckpointWriter { _commit_waiter: self.commit_waiter.clone(), ..writer })
     }

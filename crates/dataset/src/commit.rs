@@ -17,7 +17,7 @@ use crate::attempt_record::{
 };
 use crate::background::RunningCommit;
 use crate::coverage::{verify_coverage, verify_full_coverage, verify_rewrite};
-use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
+use crate::format::{Manifest, ManifestHead, OwnerTiming, WriterState, open_attempt_object};
 use crate::incremental::history::SharedHistory;
 use crate::incremental::{
     ArraySources, IncrementalAccess, InheritedVariables, remove_omitted_arrays, verify_created_arrays,
@@ -28,7 +28,7 @@ use crate::readability::verify_readable;
 use crate::record::open_run_object;
 use crate::shared_commit::{repeat_result_store, store_result};
 use crate::variable_reader::Storage;
-use crate::write::{CloseSet, WriterTable, merge_records, sort_flush_records};
+use crate::write::{CloseSet, WriterTable, measure_attempt_age, merge_records, sort_flush_records};
 use crate::{CheckpointInfo, CheckpointReader, Run, VariableReader};
 
 /// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
@@ -44,6 +44,8 @@ pub(crate) struct Ownership {
     pub(crate) access: IncrementalAccess,
     /// The epoch of the attempt's first record.
     pub(crate) creation_epoch: Epoch,
+    /// See [`OwnerTiming`].
+    pub(crate) begin_end_milliseconds: u32,
     /// That of the pool's last accepted loss at the beginning.
     pub(crate) restored_version: Option<CatalogVersion>,
     /// That of the pool's last start at the beginning.
@@ -138,13 +140,17 @@ impl Ownership {
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
     async fn record_checkpoint(&self, block_exits: impl Future<Output = Result<()>>) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
+        let timing = OwnerTiming {
+            begin_end_milliseconds: self.begin_end_milliseconds,
+            commit_start_milliseconds: measure_attempt_age(container, serial),
+        };
         let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
         self.verify_no_accepted_loss()?;
         let closes = CloseSet::from_states(&states, self.find_cold_start());
         let writer_count = self.writer_count.load(Ordering::SeqCst);
-        let stored = Box::pin(self.store_manifest(states)).await?;
+        let stored = Box::pin(self.store_manifest(states, timing)).await?;
         let (size_bytes, stored_bytes, manifest) = (Some(stored.0.size_bytes), stored.0.stored_bytes, stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
         // A rank may close only after the next attempt has begun.
@@ -182,7 +188,11 @@ impl Ownership {
         Err(error)
     }
 
-    async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Arc<Manifest>)> {
+    async fn store_manifest(
+        &self,
+        states: Vec<WriterState>,
+        timing: OwnerTiming,
+    ) -> Result<(ManifestHead, Arc<Manifest>)> {
         let container = self.open_commit_container();
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
@@ -190,7 +200,7 @@ impl Ownership {
         let open_serials = self.run.get_lifecycle().read_state(|state| state.list_open_predecessors(self.attempt));
         let omitted = self.history.lock().build_record(&merged.manifest, &open_serials);
         let (stored, ()) =
-            tokio::try_join!(merged.store(&object, self.attempt), omitted.store(&container, self.attempt))?;
+            tokio::try_join!(merged.store(&object, self.attempt, timing), omitted.store(&container, self.attempt))?;
         remove_omitted_arrays(&container, &stored.1, &self.inherited_arrays).await?;
         Ok(stored)
     }

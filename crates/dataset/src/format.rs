@@ -9,6 +9,7 @@ mod directory;
 mod legacy;
 mod summary;
 mod table;
+mod timing;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ pub(crate) use self::directory::*;
 pub(crate) use self::legacy::convert_legacy_table;
 pub(crate) use self::summary::*;
 pub(crate) use self::table::*;
+pub use self::timing::WriterProcess;
+pub(crate) use self::timing::*;
 use crate::names::AttemptId;
 use crate::record::decode_record;
 use crate::{Attribute, VariableDefinition};
@@ -191,8 +194,7 @@ pub(crate) struct FlushRecord {
     pub(crate) schema_digest: [u8; 32],
     /// Whether the process that began the attempt wrote the stream.
     pub(crate) is_from_owner: bool,
-    /// Unused. It keeps the encoding of format 5 and earlier.
-    pub(crate) legacy_flag: bool,
+    pub(crate) timing: StoredTiming,
     pub(crate) piece_count: u32,
     pub(crate) summary: Summary,
     /// The footprints of `summary`.
@@ -211,12 +213,14 @@ pub(crate) struct ManifestHead {
     pub(crate) size_bytes: u64,
     /// See [`CheckpointInfo::stored_bytes`](crate::CheckpointInfo::stored_bytes). `None` in format 5 and earlier.
     pub(crate) stored_bytes: Option<u64>,
+    /// `None` in format 5 and earlier.
+    pub(crate) timing: Option<OwnerTiming>,
 }
 
 impl ManifestHead {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         // Earlier formats end before `stored_bytes`.
-        decode_record(bytes).or_else(|_| decode_record(&[bytes, &encode(&None::<u64>)].concat()))
+        decode_record(bytes).or_else(|_| decode_record(&[bytes, &encode(&(None::<u64>, None::<OwnerTiming>))].concat()))
     }
 }
 

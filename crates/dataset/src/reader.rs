@@ -251,7 +251,7 @@ impl CheckpointReader {
         ))
     }
 
-    async fn load_head(&self) -> Result<Option<ManifestHead>> {
+    pub(crate) async fn load_head(&self) -> Result<Option<ManifestHead>> {
         let load = async {
             let (object, dkey) = (open_run_object(&self.container), self.attempt.format_values_dkey());
             let stored = object.get(dkey.as_bytes(), MANIFEST_AKEY, &self.get_position()).await?.value;

@@ -220,6 +220,15 @@ async fn wait_for_result(
                 _ => return close_result.and(Ok(info)),
             },
             Ok(Progress::Ended(result)) => return result,
+            // To the other writers this one is missing, so only its own process can end the job.
+            Ok(Progress::Pending) if output.is_report_denied.load(Ordering::SeqCst) => {
+                return Err(Error::PermissionDenied(format!(
+                    "step {} cannot commit, and stays pending for its other writers until it is aborted, because the pool \
+                     also denies this writer's failure report: {}",
+                    attempt.step,
+                    close_result.err().map(|error| error.to_string()).unwrap_or_default()
+                )));
+            }
             Ok(Progress::Abandoned)
                 if timer.wait_duration > *end_duration.get_or_insert(timer.wait_duration) + RESULT_TIMEOUT =>
             {

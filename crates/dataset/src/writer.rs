@@ -109,7 +109,7 @@ impl CheckpointWriter {
     ) -> Self {
         // No reader sees an attempt before its commit, and only a flush orders the puts of different ranks.
         let object = open_attempt_object(&container.with_fence_token(attempt.serial).with_idempotent_writes(), attempt);
-        let output = Output::new(object, attempt.step, attach_options);
+        let output = Output::new(object, attempt, attach_options);
         let all_ranks_define = ownership.as_ref().is_some_and(|ownership| ownership.all_ranks_define)
             || attach_options.is_some_and(|options| options.all_ranks_define);
         let shared = SharedWriter {

@@ -257,6 +257,7 @@ impl Session {
                 return Ok(Err(error));
             }
         };
+        let start_time = Instant::now();
         let reply = loop {
             if let Some(reply) = call.wait_for_reply_or_event(self).await {
                 break reply;
@@ -266,6 +267,7 @@ impl Session {
             }
             call.check_timeout(self)?;
         };
+        self.shared.waits.record_wait(call.instance.server, start_time);
         Ok(reply.and_then(|reply| match reply.response {
             Response::Group(reply) => {
                 if let GroupReply::Epoch(epoch) | GroupReply::Read { epoch, .. } = &reply {

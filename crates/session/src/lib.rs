@@ -12,6 +12,7 @@
 //! | `memory`, `memory_limits` | the bound of all buffers of the process |
 //! | `write` | stripes, packing and exactly-once commits |
 //! | `read`, `gather` | verified reads of whole blocks and of selected bytes |
+//! | `waits` | which servers the operations have waited for |
 //! | `hedge` | which holders a read decodes around |
 
 mod budget;
@@ -35,6 +36,7 @@ mod report;
 mod retry;
 mod session;
 mod timeout;
+mod waits;
 mod watchdog;
 mod write;
 
@@ -45,6 +47,7 @@ pub use memory::{MemoryAccount, MemoryCharge, MemoryUse};
 pub use memory_limits::read_shared_memory_bytes;
 pub use options::SessionOptions;
 pub use session::Session;
+pub use waits::WaitTotals;
 pub use write::{ExtentData, HandleValidator, Predecessor, Write, WriteOperation};
 
 /// The decisions of a write, without I/O or a clock, so that a simulator can run them.

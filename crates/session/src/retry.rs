@@ -223,6 +223,7 @@ impl<'a> Retrier<'a> {
             }
             if shared.maps.get_version() >= required_version {
                 (self.last_error, self.retry_time) = (Some(error), Some(Instant::now()));
+                shared.waits.record_retry();
                 return Ok(());
             }
             self.session.request_map(required_version);

@@ -20,6 +20,7 @@ use crate::maps::MapCache;
 use crate::memory::MemoryBound;
 use crate::memory_limits::read_requested_bound;
 use crate::report::ReportLimits;
+use crate::waits::WaitLog;
 use crate::watchdog::Watchdog;
 use crate::write::OpenPacks;
 
@@ -40,6 +41,7 @@ pub(crate) struct Shared {
     pub events: Notify,
     pub maps: MapCache,
     pub watchdog: Watchdog,
+    pub waits: WaitLog,
     pub report_limits: ReportLimits,
     pub clock: ServerClock,
     pub ids: IdAllocator,
@@ -108,6 +110,7 @@ impl Session {
             data_connections: DataConnections::new(&control_connector),
             control_connector,
             watchdog: Watchdog::default(),
+            waits: WaitLog::default(),
             report_limits: ReportLimits::new(),
             clock: ServerClock::new(clock),
             ids: IdAllocator::new(),

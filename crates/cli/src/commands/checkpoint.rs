@@ -8,6 +8,7 @@ use epochstore_dataset::{CheckpointReader, CheckpointSelector, Run, VariableDefi
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::checkpoint_diff;
+use super::timeline::print_timeline;
 use crate::context::Context;
 use crate::output::{format_bytes, format_list, format_unix_time, print_line, print_table};
 
@@ -21,8 +22,14 @@ pub enum Command {
         /// The run's container
         container: String,
     },
-    /// Show a checkpoint's variables and attributes
-    Describe(Choice),
+    /// Show a checkpoint's variables and attributes, and where its time went
+    Describe {
+        #[command(flatten)]
+        choice: Choice,
+        /// How many of the slowest writers to list
+        #[arg(long, value_name = "COUNT", default_value_t = 5)]
+        slowest: usize,
+    },
     /// Fail if any element of a checkpoint was never written
     Coverage(Choice),
     /// Name the variables and attributes in which two checkpoints differ, and fail if any does
@@ -65,10 +72,11 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     let open_run = async |name: &str| context.open_container(name).await.map(Run::new);
     match &command {
         Command::List { container } => print_checkpoints(&open_run(container).await?).await,
-        Command::Describe(choice) | Command::Coverage(choice) => {
-            let checkpoint = open_run(&choice.container).await?.open_checkpoint(choice.get_selector()).await?;
+        Command::Describe { choice, .. } | Command::Coverage(choice) => {
+            let run = open_run(&choice.container).await?;
+            let checkpoint = run.open_checkpoint(choice.get_selector()).await?;
             let result = match command {
-                Command::Describe(_) => describe_checkpoint(&checkpoint).await,
+                Command::Describe { slowest, .. } => describe_checkpoint(&run, &checkpoint, slowest).await,
                 _ => check_coverage(&checkpoint).await,
             };
             checkpoint.close().await;
@@ -135,7 +143,7 @@ fn format_stored_size(size_bytes: u64, stored_bytes: Option<u64>) -> [String; 2]
         .map(|text| text.unwrap_or_else(|| "-".to_owned()))
 }
 
-async fn describe_checkpoint(checkpoint: &CheckpointReader) -> Result<()> {
+async fn describe_checkpoint(run: &Run, checkpoint: &CheckpointReader, writer_count: usize) -> Result<()> {
     let (variables, attributes) = tokio::try_join!(checkpoint.list_variables(), checkpoint.list_attributes())?;
     // These need the end of every stream, and a checkpoint that has lost one must still be described.
     let stored_sizes = checkpoint.load_stored_sizes().await.unwrap_or_else(|error| {
@@ -157,7 +165,14 @@ async fn describe_checkpoint(checkpoint: &CheckpointReader) -> Result<()> {
     let rows = attributes.into_iter().map(|attribute| {
         [attribute.variable.unwrap_or_else(|| "(checkpoint)".to_owned()), attribute.name, attribute.value.to_string()]
     });
-    print_table(["OWNER", "ATTRIBUTE", "VALUE"], rows.collect())
+    print_table(["OWNER", "ATTRIBUTE", "VALUE"], rows.collect())?;
+    let placement = run.get_container().get_pool().get_session().get_placement();
+    match checkpoint.load_timeline().await {
+        Ok(Some(timeline)) => print_timeline(&timeline, placement.get_map(), writer_count)?,
+        Ok(None) => {}
+        Err(error) => eprintln!("warning: the times are unknown: {error}"),
+    }
+    Ok(())
 }
 
 fn describe_variable(variable: &VariableReader, stored_bytes: Option<u64>) -> [String; 7] {

@@ -14,5 +14,6 @@ pub mod pool;
 pub mod put;
 pub mod snapshot;
 pub mod status;
+mod timeline;
 mod unreadable;
 pub mod wait;

@@ -16,8 +16,8 @@ use super::stream_set::{EarlierManifest, StreamSet};
 use crate::VariableDefinition;
 use crate::attributes::{AttributeSet, FILL_VALUE_ATTRIBUTE};
 use crate::format::{
-    FlushRecord, FreedUnits, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable, Schema,
-    StoredRegion, StreamEntry, WriterState, compress_record,
+    FlushRecord, FreedUnits, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable, OwnerTiming,
+    Schema, StoredRegion, StreamEntry, WriterState, compress_record,
 };
 use crate::names::AttemptId;
 use crate::record::{encode_record, open_run_object};
@@ -168,7 +168,12 @@ fn list_live_streams(
 
 impl MergedAttempt {
     /// Writes the manifest to the attempt's `object`.
-    pub(crate) async fn store(self, object: &Object, attempt: AttemptId) -> Result<(ManifestHead, Arc<Manifest>)> {
+    pub(crate) async fn store(
+        self,
+        object: &Object,
+        attempt: AttemptId,
+        timing: OwnerTiming,
+    ) -> Result<(ManifestHead, Arc<Manifest>)> {
         let elements = read_variables(object, &self.manifest, self.pages.clone()).await?;
         let root = Bytes::from([&elements[..], &compress_record(&self.manifest)].concat());
         let sizes = self.manifest.variables.iter().map(|variable| variable.definition.compute_size_bytes());
@@ -178,6 +183,7 @@ impl MergedAttempt {
             copy_count: self.copy_count,
             size_bytes: sizes.fold(0, u64::saturating_add),
             stored_bytes: Some(self.stored_bytes),
+            timing: Some(timing),
         };
         let mut contents = vec![(ManifestStream::Attributes, Bytes::from(self.attributes))];
         contents.extend((0..self.copy_count).map(|index| (ManifestStream::Copy(index), root.clone())));

@@ -9,6 +9,7 @@
 //! | `overwrites`, `reclamation` | finds and frees the units that later puts have overwritten |
 //! | `string_overwrites` | finds the overwritten blobs of string variables |
 //! | `writers` | the stored state of each stream |
+//! | `timer` | when a stream was written, and what it waited for |
 //! | `closes` | the evidence that the writers have finished |
 //! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
 //! | `schemas` | the stored definitions and attributes of each stream |
@@ -40,6 +41,7 @@ mod string_overwrites;
 mod summary;
 mod table;
 mod tickets;
+mod timer;
 mod units;
 mod writers;
 
@@ -51,5 +53,6 @@ pub(crate) use merge::{merge_records, sort_flush_records};
 pub(crate) use output::{AttachOptions, Output, OutputCall, build_failure_error};
 pub(crate) use pages::write_streams;
 pub(crate) use string_overwrites::BlobLog;
+pub(crate) use timer::measure_attempt_age;
 pub(crate) use units::PutData;
 pub(crate) use writers::WriterTable;

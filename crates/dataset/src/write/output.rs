@@ -23,11 +23,13 @@ use super::schemas::EncodedSchema;
 use super::summary::StreamSummary;
 use super::table::TableBuilder;
 use super::tickets::{FINAL_TICKET, TicketLog};
+use super::timer::StreamTimer;
 use super::units::{PutData, UnitWriter};
 use super::writers::StateWriter;
 use crate::VariableDefinition;
-use crate::format::{FlushRecord, Schema, StreamFormat, StreamLocation, WriterState};
+use crate::format::{FlushRecord, Schema, StoredTiming, StreamFormat, StreamLocation, WriterState};
 use crate::geometry::{Strides, Target};
+use crate::names::AttemptId;
 
 /// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
 const PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 18, 2..=12);
@@ -42,6 +44,7 @@ pub(crate) struct Output {
     /// The attempt's object, with its fence token.
     pub(crate) object: Object,
     pub(super) step: i64,
+    serial: u64,
     /// Whether this process began the attempt. It needs no registration, because only it can commit.
     pub(super) is_owner: bool,
     pub(super) queue: Arc<WriteQueue>,
@@ -50,6 +53,8 @@ pub(crate) struct Output {
     is_closed: AtomicBool,
     /// Whether the commit has closed this output, so that the last stream needs no ticket.
     is_committing: AtomicBool,
+    /// Whether the pool has denied a failure report, so that the commit cannot learn of this handle's failure.
+    pub(crate) is_report_denied: AtomicBool,
     /// Whether the attempt has a writer count, so that even a close without any earlier call must be recorded.
     has_writer_count: bool,
     /// The count of the blocks that have been entered and not left.
@@ -76,6 +81,7 @@ pub(crate) struct OpenStream {
     units: UnitWriter,
     table: TableBuilder,
     tickets: TicketLog,
+    timer: StreamTimer,
     pieces: Arc<parking_lot::Mutex<PieceLog>>,
 }
 
@@ -87,7 +93,11 @@ pub(crate) struct OutputCall {
 
 impl Output {
     /// `attach_options` is `None` in the process that began the attempt.
-    pub(crate) fn new(object: Object, step: i64, attach_options: Option<AttachOptions>) -> Arc<Self> {
+    pub(crate) fn new(
+        object: Object,
+        AttemptId { serial, step }: AttemptId,
+        attach_options: Option<AttachOptions>,
+    ) -> Arc<Self> {
         let is_owner = attach_options.is_none();
         let AttachOptions { marker_epoch, has_writer_count, .. } = attach_options.unwrap_or_default();
         let (is_closed, block_count, pending_close, stream) = Default::default();
@@ -96,11 +106,13 @@ impl Output {
             states: StateWriter { object: object.clone(), marker_epoch, closing_stream: Arc::default() },
             object,
             step,
+            serial,
             is_owner,
             queue: create_queue(step, copy_bytes_max),
             load: Arc::default(),
             is_closed,
             is_committing: false.into(),
+            is_report_denied: false.into(),
             has_writer_count,
             block_count,
             pending_close,
@@ -235,7 +247,9 @@ impl Output {
     pub(crate) async fn report_failure(&self, reason: &str) -> Result<()> {
         let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
         self.record_failure(reason);
-        self.states.store_state(&self.allocate_stream()?, &WriterState::Failed(reason.into())).await
+        let result = self.states.store_state(&self.allocate_stream()?, &WriterState::Failed(reason.into())).await;
+        self.is_report_denied.fetch_or(matches!(result, Err(Error::PermissionDenied(_))), Ordering::SeqCst);
+        result
     }
 
     fn allocate_stream(&self) -> Result<Stream> {
@@ -244,13 +258,20 @@ impl Output {
 
     /// Registers a new stream before it ends the old one, so that the handle is never unregistered with a call in progress.
     async fn replace_stream(&self, slot: &mut Option<OpenStream>) -> Result<()> {
-        let stream = self.allocate_stream()?;
+        let (stream, timer) =
+            (self.allocate_stream()?, StreamTimer::start(self.object.get_container().clone(), self.serial));
         if !self.is_owner {
             self.states.store_state(&stream, &WriterState::Open).await?;
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone(), self.load.clone());
-        match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets, pieces: self.pieces.clone() }) {
+        match slot.replace(OpenStream {
+            units,
+            table: TableBuilder::default(),
+            tickets,
+            timer,
+            pieces: self.pieces.clone(),
+        }) {
             Some(old_stream) => self.finish_stream(old_stream, false, false).await,
             None => Ok(()),
         }
@@ -294,11 +315,12 @@ impl Output {
     /// Queues the end of the stream, and its record, which is written once all earlier writes are durable.
     async fn finish_stream(
         &self,
-        OpenStream { mut units, table, tickets, .. }: OpenStream,
+        OpenStream { mut units, table, tickets, timer, .. }: OpenStream,
         is_closing: bool,
         is_final: bool,
     ) -> Result<()> {
         self.queue.check_failure()?;
+        let finish_timing = timer.start_flush();
         let schema = EncodedSchema::new(table.get_schema());
         let variable_count = table.get_schema().variables.len();
         let (tickets, piece_count) = (tickets.finish(), table.get_piece_count() as u32);
@@ -326,7 +348,7 @@ impl Output {
             stream: StreamLocation { id, table_offset, length, last_ticket, format },
             schema_digest,
             is_from_owner,
-            legacy_flag: false,
+            timing: StoredTiming::Recorded(finish_timing().into()),
             piece_count,
             summary,
             footprints,
@@ -387,6 +409,7 @@ impl OpenStream {
             pieces.add_unit_map(id, &self.units.unit_map);
         }
         self.tickets.add_piece();
+        self.timer.record_put();
         self.units.append_elements(target, strides, piece, data).await?;
         // The table stores no addresses: readers add up the lengths of the earlier pieces.
         assert_eq!(self.units.get_length(), address + byte_count as u64);

@@ -138,7 +138,7 @@ impl WriterTable {
         Self { dkeys: attempt_object.list_group_dkeys(WRITER_DKEY_PREFIX), object: attempt_object }
     }
 
-    pub(super) async fn load_states(&self, position: &ReadPosition) -> Result<Vec<WriterState>> {
+    pub(crate) async fn load_states(&self, position: &ReadPosition) -> Result<Vec<WriterState>> {
         let loads = self.dkeys.iter().map(|dkey| self.load_group(dkey, position.clone()));
         Ok(try_join_all(Vec::from_iter(loads)).await?.into_iter().flatten().collect())
     }

@@ -9,11 +9,12 @@ use bytes::Bytes;
 use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, PARITY_FRAGMENT_COUNT, Redundancy, Request,
-    Response, Result, Role, StripeScope, StripeShape, sum_stored_bytes,
+    Response, Result, Role, ServerId, StripeScope, StripeShape, sum_stored_bytes,
 };
 use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
 use epochstore_transport::Reply;
 use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::Instant;
 
 use super::grants::WindowPermit;
 use super::receipts::ReceiptTable;
@@ -204,8 +205,14 @@ impl Session {
         tokio::task::yield_now().await;
         let mut retrier = Retrier::new(self, "storing a stripe");
         let mut fragments = Vec::new();
-        let mut calls =
-            FragmentCalls { session: self, write_bytes, calls: Vec::new(), failure: None, has_new_receipt: false };
+        let mut calls = FragmentCalls {
+            session: self,
+            write_bytes,
+            calls: Vec::new(),
+            failure: None,
+            has_new_receipt: false,
+            awaited_server: None,
+        };
         loop {
             let placement = self.get_placement();
             let map_version = placement.get_map().version;
@@ -221,6 +228,7 @@ impl Session {
                 fragments.clear();
                 stripe.receipts = self.begin_encoding(stripe, &placement)?;
             }
+            let start_time = Instant::now();
             let failure = match &mut stripe.receipts {
                 Some(receipts) => {
                     if fragments.is_empty() {
@@ -246,6 +254,9 @@ impl Session {
                     (permits.in_flight, permits.window) = (None, None);
                 }
                 retrier.back_off(map_version, error).await?;
+            }
+            if let Some(server) = calls.awaited_server.take() {
+                self.shared.waits.record_wait(server, start_time);
             }
         }
     }
@@ -276,6 +287,8 @@ struct FragmentCalls<'a> {
     calls: Vec<(u8, Call)>,
     failure: Option<Error>,
     has_new_receipt: bool,
+    /// The holder that has failed, or else the last one whose reply was pending.
+    awaited_server: Option<ServerId>,
 }
 
 impl FragmentCalls<'_> {
@@ -371,7 +384,11 @@ impl FragmentCalls<'_> {
     }
 
     fn poll_call(&mut self, context: &mut Context<'_>, receipts: &mut ReceiptTable, position: usize) -> Poll<()> {
-        let reply = std::task::ready!(self.calls[position].1.poll_reply(self.session, context));
+        let reply = self.calls[position].1.poll_reply(self.session, context);
+        if self.failure.is_none() && !matches!(reply, Poll::Ready(Ok(_))) {
+            self.awaited_server = Some(self.calls[position].1.instance.server);
+        }
+        let reply = std::task::ready!(reply);
         let (index, call) = self.calls.swap_remove(position);
         let describe_holder = || describe_server(&self.session.get_placement(), call.instance.server);
         let error = match reply {
