@@ -283,11 +283,11 @@ impl Coordinator<'_> {
         if outcomes.clone().any(|(row, result)| row.is_write() && result.has_failed()) {
             completions.retain(|completion| completion.row.get_access() != Access::ReadLatest);
         }
-        let verdict = self.model.verify_phase(self.trace, &mut completions, self.memory.get_sequence());
-        verdict.findings.iter().for_each(|finding| eprintln!("error: {finding}"));
-        self.report.verified_bytes += verdict.verified_bytes;
-        self.report.mismatch_count += verdict.mismatch_count;
-        self.report.error_count += verdict.unverifiable_count;
+        let result = self.model.verify_phase(self.trace, &mut completions, self.memory.get_sequence());
+        result.findings.iter().for_each(|finding| eprintln!("error: {finding}"));
+        self.report.verified_bytes += result.verified_bytes;
+        self.report.mismatch_count += result.mismatch_count;
+        self.report.error_count += result.unverifiable_count;
     }
 
     fn apply_controls(&mut self, phase: &Phase, snapshot_epochs: Vec<Epoch>) {

@@ -44,7 +44,7 @@ pub(crate) struct Completion<'a> {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Verdict {
+pub(crate) struct VerificationResult {
     pub(crate) verified_bytes: u64,
     pub(crate) mismatch_count: u64,
     /// Count of reads whose expected bytes are unknown.
@@ -53,7 +53,7 @@ pub(crate) struct Verdict {
     pub(crate) findings: Vec<String>,
 }
 
-impl Verdict {
+impl VerificationResult {
     fn add_finding(&mut self, trace: &Trace, read: &Completion, finding: &str) {
         if self.findings.len() < FINDING_COUNT_MAX {
             let Completion { row, epoch, .. } = read;
@@ -75,8 +75,13 @@ pub(crate) fn make_unknown_array() -> Arc<ExtentMap<Content>> {
 
 impl Model {
     /// Applies the writes of a phase in epoch order, and checks each read at its epoch.
-    pub(crate) fn verify_phase(&mut self, trace: &Trace, completions: &mut [Completion], sequence: &[u8]) -> Verdict {
-        let mut verdict = Verdict::default();
+    pub(crate) fn verify_phase(
+        &mut self,
+        trace: &Trace,
+        completions: &mut [Completion],
+        sequence: &[u8],
+    ) -> VerificationResult {
+        let mut result = VerificationResult::default();
         let stale_lines = find_stale_reads(completions);
         completions.sort_unstable_by_key(|completion| (completion.epoch, !completion.row.is_write()));
         for completion in &*completions {
@@ -95,21 +100,21 @@ impl Model {
             };
             match state.and_then(|state| compute_digest(state.get(name).map(Arc::as_ref), row, sequence)) {
                 None => {
-                    verdict.unverifiable_count += 1;
-                    verdict.add_finding(trace, completion, "cannot be verified: no completed replay wrote that data");
+                    result.unverifiable_count += 1;
+                    result.add_finding(trace, completion, "cannot be verified: no completed replay wrote that data");
                 }
                 Some(expected) if expected != content => {
-                    verdict.mismatch_count += 1;
-                    verdict.add_finding(trace, completion, "returned wrong bytes");
+                    result.mismatch_count += 1;
+                    result.add_finding(trace, completion, "returned wrong bytes");
                 }
                 Some(_) if stale_lines.binary_search(&row.line).is_ok() => {
-                    verdict.mismatch_count += 1;
-                    verdict.add_finding(trace, completion, "missed a write that was acknowledged before it started");
+                    result.mismatch_count += 1;
+                    result.add_finding(trace, completion, "missed a write that was acknowledged before it started");
                 }
-                Some(_) => verdict.verified_bytes += u64::from(row.length),
+                Some(_) => result.verified_bytes += u64::from(row.length),
             }
         }
-        verdict
+        result
     }
 
     fn set_content(&mut self, array: &str, row: &Row, content: Content) {
@@ -168,7 +173,7 @@ mod tests {
     const SEQUENCE: &[u8] = b"ABCDabcd";
 
     /// "ABCD" is written at offset 0 and epoch 20, and "abcd" at offset 2 and epoch 10. Both end at time 5.
-    fn verify_read(mut model: Model, start_nanoseconds: u64, epoch: u64, bytes: &[u8; 7]) -> Verdict {
+    fn verify_read(mut model: Model, start_nanoseconds: u64, epoch: u64, bytes: &[u8; 7]) -> VerificationResult {
         let text = "phase,rank,op,array,offset,length,snapshot\n0,0,write,a,0,4\n0,1,write,a,2,4\n0,2,read,a,0,7";
         let trace = Trace::parse(text.as_bytes()).unwrap();
         let mut digest = ReadDigest::new();
@@ -189,24 +194,24 @@ mod tests {
         let states = [(9, b"\0\0\0\0\0\0\0"), (10, b"\0\0abcd\0"), (20, b"ABCDcd\0")];
         for (epoch, expected) in states {
             for bytes in states.map(|(_, bytes)| bytes).into_iter().chain([b"ABabcd\0"]) {
-                let verdict = verify_read(Model::default(), 1, epoch, bytes);
+                let result = verify_read(Model::default(), 1, epoch, bytes);
                 let expected_counts = if bytes == expected { (7, 0) } else { (0, 1) };
-                assert_eq!((verdict.verified_bytes, verdict.mismatch_count), expected_counts, "{epoch} {bytes:?}");
+                assert_eq!((result.verified_bytes, result.mismatch_count), expected_counts, "{epoch} {bytes:?}");
             }
         }
     }
 
     #[test]
     fn read_that_misses_an_acknowledged_write_is_a_mismatch() {
-        let verdict = verify_read(Model::default(), 6, 10, b"\0\0abcd\0");
-        assert_eq!(verdict.mismatch_count, 1);
-        assert!(verdict.findings[0].starts_with("line 4") && verdict.findings[0].contains("missed a write"));
+        let result = verify_read(Model::default(), 6, 10, b"\0\0abcd\0");
+        assert_eq!(result.mismatch_count, 1);
+        assert!(result.findings[0].starts_with("line 4") && result.findings[0].contains("missed a write"));
     }
 
     #[test]
     fn read_of_older_data_is_not_counted_as_verified() {
         let model = Model { latest: [("a".into(), make_unknown_array())].into(), ..Model::default() };
-        let verdict = verify_read(model, 6, 20, b"ABCDcd\0");
-        assert_eq!((verdict.verified_bytes, verdict.unverifiable_count), (0, 1));
+        let result = verify_read(model, 6, 20, b"ABCDcd\0");
+        assert_eq!((result.verified_bytes, result.unverifiable_count), (0, 1));
     }
 }

@@ -79,6 +79,16 @@ impl DelayTable {
         peaks.truncate(SAMPLE_COUNT_MAX);
     }
 
+    /// Like [`Self::record_answer_delay`], for this server's own measurement. The log shows how close a healthy server came
+    /// to its timeout.
+    pub(crate) fn record_answer(&mut self, now: Duration, server: ServerId, unresponsive_time: Duration) {
+        let timeout = self.get_response_timeout(now, Some(server));
+        if unresponsive_time >= timeout * 2 / 3 {
+            tracing::info!(%server, ?unresponsive_time, ?timeout, "a server answered pings late");
+        }
+        self.record_answer_delay(now, server, unresponsive_time);
+    }
+
     /// Returns the samples that a datagram carries.
     pub fn list_samples(&mut self, now: Duration) -> DelaySamples {
         let peaks = &mut self.answer_delays;

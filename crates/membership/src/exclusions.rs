@@ -1,4 +1,4 @@
-//! How long the pool service's leader confirms a failure, which server it excludes, and when it readmits one.
+//! Which reports the pool service's leader confirms, which server it excludes, and when it readmits one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -7,12 +7,6 @@ use std::time::Duration;
 use epochstore_protocol::{ServerId, ServerInstance};
 use serde::{Deserialize, Serialize};
 
-/// More failure units than this rarely fail together, but a saturated link silences all servers behind it.
-const PLAUSIBLE_FAILURE_COUNT_MAX: usize = 2;
-/// By how many response timeouts a confirmation is extended if too many units are silent, or if the suspect still sends.
-const MASS_FAILURE_TIMEOUT_COUNT: u32 = 5;
-const HEARTBEAT_TIMEOUT_COUNT: u32 = 2;
-const EXTENSION_MAX: Duration = Duration::from_secs(6);
 /// Upper bound of the concurrent confirmations of each failure kind. Further reports are dropped, and come again. `Silent` has
 /// no bound, because many servers can be silent, and each of its confirmations takes seconds.
 const CONFIRMATION_COUNT_MAX: usize = 16;
@@ -46,31 +40,6 @@ pub enum FailureKind {
     DiskHung,
     /// It has measured repeated outages of its own link.
     Flapping,
-}
-
-/// A confirmation continues the reporter's response timeout by this long.
-pub fn compute_confirmation_timeout(response_timeout: Duration) -> Duration {
-    response_timeout * 2 / 5
-}
-
-/// Returns for how long the other servers of a silent suspect's unit must be silent to be excluded with it. Nobody may have
-/// reported them, so they get a whole timeout, unless the silence of all shows a common cause.
-pub fn compute_sibling_timeout(response_timeout: Duration, silent_count: usize, sibling_count: usize) -> Duration {
-    if silent_count == sibling_count && silent_count > 1 {
-        compute_confirmation_timeout(response_timeout)
-    } else {
-        response_timeout
-    }
-}
-
-/// Returns by how long a confirmation is extended. `is_sending` says whether the suspect's heartbeats still arrive.
-pub fn compute_extension(response_timeout: Duration, silent_unit_count: usize, is_sending: bool) -> Duration {
-    let timeout_count = if silent_unit_count > PLAUSIBLE_FAILURE_COUNT_MAX {
-        MASS_FAILURE_TIMEOUT_COUNT
-    } else {
-        HEARTBEAT_TIMEOUT_COUNT * u32::from(is_sending)
-    };
-    (response_timeout * timeout_count).min(EXTENSION_MAX)
 }
 
 struct Exclusion {

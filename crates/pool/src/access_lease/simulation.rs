@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use epochstore_membership::{PROBE_INTERVAL, RANDOM_PROBE_TICK_COUNT};
 use epochstore_protocol::CatalogVersion;
 use epochstore_protocol::timeouts::{POOL_REQUEST_TIMEOUT, REVOCATION_TIMEOUT};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::{AccessLease, LeaseGrant};
-use crate::detector::{PROBE_INTERVAL, RANDOM_PROBE_TICK_COUNT};
 
 const FAULT_PERIOD: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(55);
 const END_TIME: Duration = Duration::from_secs(70);

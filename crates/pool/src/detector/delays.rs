@@ -29,8 +29,9 @@ impl Delays {
         self.table.lock().get_units(map)
     }
 
-    pub(super) fn record_answer_delay(&self, server: ServerId, delay: Duration) {
-        self.table.lock().record_answer_delay(self.get_time(), server, delay);
+    /// Calls `update` with the time and the table.
+    pub(super) fn update_table<T>(&self, update: impl FnOnce(Duration, &mut DelayTable) -> T) -> T {
+        update(self.get_time(), &mut self.table.lock())
     }
 
     pub fn list_samples(&self) -> DelaySamples {

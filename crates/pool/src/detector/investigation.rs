@@ -1,31 +1,24 @@
-//! The tests of one suspect.
+//! The pings, connects and requests that test one suspect.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use epochstore_membership::{ANSWER_DELAY_MAX, RESPONSE_TIMEOUT_MIN};
+use epochstore_membership::{ANSWER_DELAY_MAX, Investigation, ProbeStep, RESPONSE_TIMEOUT_MIN};
 use epochstore_protocol::{Backoff, Result, ServerId, ServerInstance, draw_random_id};
 use epochstore_transport::{is_connection_refused, refresh_address};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::delays::Delays;
+use super::probe_set::ProbeSet;
 use super::{FailureKind, choose_peers, find_instance};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
 
-/// The count of servers that relay indirect pings.
-const RELAY_COUNT: usize = 3;
-/// Indirect pings accompany one in this many direct ones.
-const PING_COUNT_PER_RELAY_ROUND: u32 = 3;
-/// With fewer answers from the relays themselves, it is this server that is cut off, and it reports nobody. With fewer
-/// answers through them, the suspect may be slow instead of `Unreachable`.
-const RELAY_ANSWER_COUNT_MIN: u32 = 4;
 /// The delay between TCP connects doubles from the minimum to the maximum. A killed process closes its connections
 /// and its listener one by one, so the first connect after a reset can still succeed.
 const CONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
@@ -35,38 +28,8 @@ const SERVICE_ATTEMPT_COUNT: u32 = 4;
 /// The count of servers that both ends of a broken link are asked to ping.
 const LINK_PEER_COUNT: usize = 16;
 
-/// Calls `send_pings` with the index of each ping interval until `probe` is answered. Returns for how long this thread
-/// has waited, without the time in which it did not run.
-pub(super) async fn ping_until_answered(
-    node: &Node,
-    server: Option<ServerId>,
-    probe: &Probe<'_>,
-    mut send_pings: impl FnMut(u32),
-) -> Duration {
-    let mut unresponsive_time = Duration::ZERO;
-    for interval_index in 0.. {
-        send_pings(interval_index);
-        let (start_time, interval) = (Instant::now(), node.detector.delays.get_ping_interval(server));
-        let result = timeout(interval, probe.wait_for_acknowledgment()).await;
-        unresponsive_time += start_time.elapsed().min(interval);
-        if result.is_ok() {
-            break;
-        }
-    }
-    unresponsive_time
-}
-
-/// Notes that `server` was alive after `unresponsive_time`. The log shows how close a healthy server came to its timeout.
-pub(super) fn record_answer(node: &Node, server: ServerId, unresponsive_time: Duration) {
-    let timeout = node.detector.delays.get_response_timeout(Some(server));
-    if unresponsive_time >= timeout * 2 / 3 {
-        tracing::info!(%server, ?unresponsive_time, ?timeout, "a server answered pings late");
-    }
-    node.detector.delays.record_answer_delay(server, unresponsive_time);
-}
-
-/// Tests a server that has left a ping unanswered for `prior_unresponsive_time`, and sends the failure kind. It then still listens for
-/// answers, because a delay above the timeout would otherwise never be measured.
+/// Tests a server that has left a ping unanswered for `prior_unresponsive_time`, and sends the failure kind. It then still
+/// listens for a late answer.
 pub(super) async fn investigate_server(
     node: Arc<Node>,
     suspect: ServerInstance,
@@ -74,77 +37,40 @@ pub(super) async fn investigate_server(
     prior_unresponsive_time: Duration,
     finding_sender: oneshot::Sender<Option<FailureKind>>,
 ) {
-    let (direct, start_time) = (Probe::new(&node), Instant::now());
-    let (finding, late_server) =
-        examine_server(&node, suspect.server, &address, prior_unresponsive_time, &direct).await;
-    // The receiver is gone only while the node stops.
-    let _ = finding_sender.send(finding);
-    if direct.get_acknowledgment_count() == 0
-        && timeout(ANSWER_DELAY_MAX, direct.wait_for_acknowledgment()).await.is_ok()
-        // A later answer, or one from an excluded server, is the end of a pause.
-        && start_time.elapsed() <= ANSWER_DELAY_MAX
-        && node.view.get_reachable_address(suspect).is_some()
-    {
-        record_answer(&node, late_server, start_time.elapsed());
-    }
-}
-
-/// Returns `None` as soon as the server answers a ping of `direct`. Also returns the server that causes the delay: this
-/// one, if the relays are late too.
-async fn examine_server(
-    node: &Arc<Node>,
-    server: ServerId,
-    address: &str,
-    prior_unresponsive_time: Duration,
-    direct: &Probe<'_>,
-) -> (Option<FailureKind>, ServerId) {
-    let mut relays = choose_peers(node, RELAY_COUNT + 1);
-    relays.retain(|relay| relay != address);
-    relays.truncate(RELAY_COUNT);
-    let [indirect, control] = std::array::from_fn(|_| Probe::new(node));
-    let control_count = AtomicU32::new(0);
-    let find_late_server = || {
-        let are_relays_late = 2 * control.get_acknowledgment_count() < control_count.load(Ordering::Relaxed);
-        node.view.get_instance().filter(|_| are_relays_late).map_or(server, |instance| instance.server)
-    };
-    let answer = ping_until_answered(node, Some(server), direct, |interval_index| {
-        direct.send_ping(address);
-        if (interval_index + 1).is_multiple_of(PING_COUNT_PER_RELAY_ROUND) {
-            relays.iter().for_each(|relay| indirect.send_indirect_ping(relay, address));
-            relays.iter().for_each(|relay| control.send_ping(relay));
-            control_count.fetch_add(relays.len() as u32, Ordering::Relaxed);
+    let Some((map, instance)) = node.view.get_map().zip(node.view.get_instance()) else { return };
+    let (delays, mut probes) = (&node.detector.delays, ProbeSet::new(&node, &map));
+    let (now, own_server) = (delays.get_time(), instance.server);
+    let mut investigation =
+        Investigation::new(now, &map, own_server, suspect.server, prior_unresponsive_time, &mut rand::rng());
+    let run_investigation = async {
+        loop {
+            match probes.run_step(|context| investigation.poll_step(context)) {
+                ProbeStep::Wait(duration) => probes.wait_for_next_step(duration).await,
+                ProbeStep::Done(finding) => return finding,
+            }
         }
-    });
+    };
     let refusal = async {
         // Most late probes are in a queue, to which a connect would only add.
         if !prior_unresponsive_time.is_zero() {
             sleep(RESPONSE_TIMEOUT_MIN / 3).await;
         }
-        wait_for_refusal(address).await;
+        wait_for_refusal(&address).await;
     };
-    let deadline = async {
-        let delays = &node.detector.delays;
-        delays.wait_for_timeout(Some(server), |timeout| timeout.saturating_sub(prior_unresponsive_time)).await;
-        // The server is alive, and the direct path may only be congested.
-        if indirect.get_acknowledgment_count() > 0 {
-            delays.wait_for_timeout(Some(server), |timeout| timeout * 3 / 2).await;
-        }
-    };
-    tokio::select! {
+    let finding = tokio::select! {
         biased;
-        unresponsive_time = answer => {
-            record_answer(node, find_late_server(), prior_unresponsive_time + unresponsive_time);
-            return (None, server);
-        }
-        () = deadline => {}
-        () = refusal => return (Some(FailureKind::Crashed), server),
-    }
-    let finding = match indirect.get_acknowledgment_count() {
-        0 => (relays.is_empty() || control.get_acknowledgment_count() >= RELAY_ANSWER_COUNT_MIN)
-            .then_some(FailureKind::Silent),
-        answer_count => (answer_count >= RELAY_ANSWER_COUNT_MIN).then_some(FailureKind::Unreachable),
+        finding = run_investigation => finding,
+        () = refusal => Some(FailureKind::Crashed),
     };
-    (finding, find_late_server())
+    // The receiver is gone only while the node stops.
+    let _ = finding_sender.send(finding);
+    let probe = probes.get_suspect_probe();
+    if probe.get_acknowledgment_count() == 0
+        && timeout(ANSWER_DELAY_MAX, probe.wait_for_acknowledgment()).await.is_ok()
+        && node.view.get_reachable_address(suspect).is_some()
+    {
+        delays.update_table(|now, table| investigation.record_late_answer(now, table));
+    }
 }
 
 pub(super) async fn wait_for_refusal(address: &str) {
@@ -187,10 +113,18 @@ async fn is_any_attempt_answered<Attempt: Future<Output = Result<()>>>(
 
 /// Returns whether any of the pings that `send_ping` sends during two response timeouts is answered.
 async fn is_ping_answered(node: &Arc<Node>, send_ping: impl Fn(&Probe<'_>)) -> bool {
-    let probe = &Probe::new(node);
+    let probe = Probe::new(node);
+    let send_pings = async move {
+        loop {
+            send_ping(&probe);
+            if timeout(node.detector.delays.get_ping_interval(None), probe.wait_for_acknowledgment()).await.is_ok() {
+                return;
+            }
+        }
+    };
     tokio::select! {
         biased;
-        _ = ping_until_answered(node, None, probe, move |_| send_ping(probe)) => true,
+        () = send_pings => true,
         () = node.detector.delays.wait_for_timeout(None, |timeout| timeout * 2) => false,
     }
 }
@@ -230,7 +164,7 @@ mod tests {
         for (late_servers, expected) in [(&[][..], false), (&[1, 2], false), (&[0], true), (&[1, 2, 3], true)] {
             let delays = Delays::default();
             for &server in late_servers {
-                delays.record_answer_delay(ServerId(server), ANSWER_DELAY_MAX);
+                delays.update_table(|now, table| table.record_answer_delay(now, ServerId(server), ANSWER_DELAY_MAX));
             }
             let send_request = async || {
                 sleep(RESPONSE_TIMEOUT_MIN * 20).await;

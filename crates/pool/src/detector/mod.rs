@@ -1,4 +1,4 @@
-//! Failure detection.
+//! The sockets and timers of failure detection. The `membership` crate has its decisions.
 //!
 //! Each server pings its successor in id order, and less often a random server. A late ping, or a report from a client
 //! or a group, starts an investigation with more pings, indirect pings and TCP connects. Its result goes to the pool
@@ -10,6 +10,7 @@ mod disk;
 mod investigation;
 mod large_packets;
 mod outages;
+mod probe_set;
 mod reports;
 mod timer;
 
@@ -17,7 +18,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::{FailureKind, OutageMonitor};
+use epochstore_membership::{
+    FailureKind, OutageMonitor, PROBE_TIMEOUT, RANDOM_PROBE_TICK_COUNT, choose_probe_target, draw_probe_interval,
+};
 use epochstore_protocol::{Incarnation, MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -31,18 +34,13 @@ use investigation::investigate_server;
 pub(crate) use investigation::{examine_link, is_answering_pings, is_reachable_through, is_serving_requests};
 pub(crate) use large_packets::{PaddedPing, answer_padded_ping, is_dropping_large_packets, start_large_packet_check};
 pub(crate) use outages::{handle_outage_message, monitor_outages};
-pub(crate) use reports::{Report, confirm_failure, confirm_unit_failure, receive_heartbeat, receive_report};
+pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_report};
 use timer::KernelTimer;
 
 use crate::datagram::{Body, Probe, send_to_all};
 use crate::format::has_pool_state;
 use crate::node::Node;
 
-pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// A probe that is unanswered for this long starts an investigation.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
-/// A random server is probed once per this many intervals.
-pub(crate) const RANDOM_PROBE_TICK_COUNT: u64 = 4;
 /// A voter probes the leader once per this many intervals, in case the leader's predecessor is cut off with it.
 const LEADER_PROBE_TICK_COUNT: u64 = 8;
 /// For this long after its own start, a server does not suspect the instances from before: the whole pool may be
@@ -152,8 +150,7 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
                 start_investigation(&node, *suspect, PROBE_TIMEOUT);
             }
         }));
-        // A fixed interval could miss every outage of a link that flaps with a multiple of it.
-        let interval = PROBE_INTERVAL.mul_f64(rand::random_range(0.85..1.15));
+        let interval = draw_probe_interval(&mut rand::rng());
         let interval = node.detector.delays.measure_sleep(interval, timer.sleep(interval));
         tokio::join!(interval, investigate_late_probes).0?;
 
@@ -167,16 +164,11 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
     Ok(())
 }
 
-/// Returns the first reachable server after `predecessor` that is not under investigation, or a random one.
 fn choose_target(node: &Node, map: &PoolMap, predecessor: Option<ServerId>) -> Option<ServerId> {
-    let server_count = map.servers.len() as u32;
-    let first = predecessor.map_or_else(|| rand::random_range(0..server_count.max(1)), |server| server.0 + 1);
     let running_checks = node.detector.running_checks.lock();
-    (0..server_count).map(|offset| ServerId((first + offset) % server_count)).find(|&server| {
-        let entry = &map.servers[server.0 as usize];
-        let instance = ServerInstance { server, incarnation: entry.incarnation };
-        entry.is_reachable() && !running_checks.contains(&(Check::Liveness, instance))
-    })
+    let is_investigated =
+        |server| map.get_instance(server).is_some_and(|suspect| running_checks.contains(&(Check::Liveness, suspect)));
+    choose_probe_target(map, predecessor, is_investigated, &mut rand::rng())
 }
 
 /// The acknowledgments name the leader.

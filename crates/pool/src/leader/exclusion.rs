@@ -12,8 +12,8 @@ use tokio::time::sleep;
 use super::Leader;
 use crate::MembershipChange;
 use crate::detector::{
-    Report, confirm_failure, confirm_unit_failure, examine_link, is_answering_pings, is_dropping_large_packets,
-    is_reachable_through, is_serving_requests,
+    Report, confirm_failure, examine_link, is_answering_pings, is_dropping_large_packets, is_reachable_through,
+    is_serving_requests,
 };
 use crate::node::{Node, run_with_timeout};
 
@@ -81,9 +81,8 @@ impl Leader {
         let is_recent = delays.get_time() < arrival_time + REPORT_LIFETIME;
         let unresponsive_time = if is_recent { report.get_unresponsive_time() } else { Duration::ZERO };
         let failed = match failure_kind {
-            FailureKind::Silent => return Some(confirm_unit_failure(node, suspect, &address, unresponsive_time).await),
-            FailureKind::Crashed => {
-                confirm_failure(node, suspect, &address, unresponsive_time).await.then_some(suspect)
+            FailureKind::Silent | FailureKind::Crashed => {
+                return Some(confirm_failure(node, suspect, &address, failure_kind, unresponsive_time).await);
             }
             // The reporter's test was on new connections, so a success elsewhere means a broken link.
             FailureKind::NotServing if is_serving_all_sizes(node, suspect.server, &address).await => {

@@ -1,5 +1,6 @@
-//! Seeded runs of failure detection and readmission under flapping links, packet loss and overload.
+//! Seeded runs of failure detection, readmission and the pool time under flapping links, packet loss and overload.
 
+mod clock;
 mod pool;
 mod writer;
 
@@ -10,6 +11,7 @@ use epochstore_protocol::ServerId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::clock::Clock;
 use crate::pool::{Faults, Pool, RACK_SIZE, SERVER_COUNT, STEP};
 use crate::writer::{Sample, compute_checkpoint_duration, compute_stalls};
 
@@ -204,6 +206,27 @@ fn flapping_rack_with_a_short_service_is_excluded_on_a_loaded_host() {
         (pool.now - FAULT_TIMES.start).as_secs()
     }));
     assert!(durations.iter().all(|&seconds| seconds < 20), "durations={durations:?}");
+}
+
+#[test]
+fn pool_time_starts_and_stays_right_with_two_wrong_clocks_and_a_flapping_rack() {
+    let origin = 1_800_000_000 * SECOND;
+    for (seed, fault) in (0..).zip(iter_sweep().filter(|fault| fault.servers == RACK).step_by(3)) {
+        let (mut pool, label) = (Pool::from_seed(seed), format!("seed={seed} {fault:?}"));
+        pool.clocks.resize_with(SERVER_COUNT as usize, Clock::default);
+        pool.clocks.iter_mut().for_each(|clock| clock.wall_origin = origin);
+        pool.clocks[pool::LEADER.0 as usize].wall_origin = [2 * origin, SECOND][seed as usize % 2];
+        pool.clocks[SERVER.start as usize].wall_origin = 2 * origin;
+        run_until(&mut pool, FAULT_TIMES.start, &fault, 0..0, &label);
+        while pool.now < FAULT_TIMES.end {
+            for (index, clock) in pool.clocks.iter().enumerate() {
+                let error = clock.get_reading(pool.now).pool_time.map(|time| time.abs_diff(origin + pool.now));
+                assert!(error.is_some_and(|error| error < SECOND / 10), "index={index} error={error:?} {label}");
+            }
+            let end_time = pool.now + SECOND / 10;
+            run_until(&mut pool, end_time, &fault, RACK, &label);
+        }
+    }
 }
 
 /// Prints the table of `journal/flapping-links.md` with `--no-capture`.

@@ -1,28 +1,32 @@
 //! A pool of servers that run the `membership` crate, on a virtual clock and a lossy network.
 //!
-//! The outage monitors, timeouts, confirmation times and readmission delays are the product's. The pings of an
-//! investigation are a model of the `pool` crate's tasks, and the pool service is one server that does not fail.
+//! Investigations, confirmations, outage monitors, readmission delays and clock rounds are the product's. No host refuses
+//! connections, and the pool service is one server that does not fail.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_membership::{
-    DelaySamples, DelayTable, FailureUnits, OutageMessage, OutageMonitor, SuspectTable, compute_confirmation_timeout,
-    compute_extension,
+    ANSWER_DELAY_MAX, Confirmation, ConfirmationEvidence, DelaySamples, DelayTable, FailureKind, FailureUnits,
+    Investigation, OutageMessage, OutageMonitor, PROBE_INTERVAL, PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep,
+    RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX, SuspectTable, choose_probe_target, draw_probe_interval,
 };
 use epochstore_protocol::{
-    DownCounts, Incarnation, MapVersion, PoolId, PoolMap, PoolParameters, ServerEntry, ServerId, ServerState,
+    ClockReading, DownCounts, Incarnation, MapVersion, PoolId, PoolMap, PoolParameters, ServerEntry, ServerId,
+    ServerState,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+
+use crate::clock::Clock;
 
 pub const STEP: Duration = Duration::from_millis(5);
 pub const SERVER_COUNT: u32 = 24;
 pub const RACK_SIZE: u32 = 3;
 pub const LEADER: ServerId = ServerId(0);
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
-const RELAY_ANSWER_COUNT_MIN: u32 = 4;
+const REPORT_COUNT_MAX: u32 = 8;
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The faults during one step.
 pub trait Faults {
@@ -33,14 +37,20 @@ pub trait Faults {
 }
 
 #[derive(Clone, Copy)]
-enum Message {
-    /// `suspect` names the investigation, and is the receiver unless that is a relay or a witness.
+pub enum Message {
+    /// A relay forwards it to `ping.target`.
     Ping {
-        suspect: ServerId,
+        origin: ServerId,
+        task_id: u64,
+        ping: Ping,
     },
+    /// A relay forwards it to `origin`.
     Acknowledgment {
-        suspect: ServerId,
+        origin: ServerId,
+        task_id: u64,
+        probe_index: usize,
     },
+    Heartbeat,
     Outage(OutageMessage),
     SilenceReport {
         suspect: ServerId,
@@ -48,16 +58,35 @@ enum Message {
     },
     FlappingReport,
     ReadmissionRequest,
+    ClockRequest {
+        nonce: u64,
+    },
+    ClockReply {
+        nonce: u64,
+        reading: ClockReading,
+    },
 }
 
-#[derive(Default)]
-struct Investigation {
-    /// Without the time in which the investigating server did not run.
-    unresponsive_time: Duration,
-    next_ping_time: Duration,
-    control_count: u32,
-    control_answer_count: u32,
-    is_confirmation: bool,
+/// One server's work on one suspect.
+struct Task {
+    suspect: ServerId,
+    kind: TaskKind,
+    acknowledgment_counts: Vec<u32>,
+    deadline: Duration,
+}
+
+enum TaskKind {
+    /// A periodic ping, which starts an investigation if it is late.
+    Probe,
+    /// A late periodic ping, which causes a heartbeat if it stays unanswered.
+    LateProbe,
+    Investigation(Investigation),
+    /// An investigation that has ended without an answer.
+    LateAnswer(Investigation),
+    Report {
+        remaining_count: u32,
+    },
+    Confirmation(Confirmation),
 }
 
 struct Server {
@@ -68,8 +97,19 @@ struct Server {
     outages: OutageMonitor,
     next_round_time: Option<Duration>,
     next_probe_time: Duration,
-    last_run_time: Duration,
-    investigations: BTreeMap<ServerId, Investigation>,
+    tasks: BTreeMap<u64, Task>,
+    heartbeat_times: BTreeMap<ServerId, Duration>,
+}
+
+impl Server {
+    fn is_investigating(&self, suspect: ServerId) -> bool {
+        let is_liveness_check = |kind: &_| matches!(kind, TaskKind::Investigation(_) | TaskKind::Report { .. });
+        self.tasks.values().any(|task| task.suspect == suspect && is_liveness_check(&task.kind))
+    }
+
+    fn iter_confirmed_suspects(&self) -> impl Iterator<Item = ServerId> {
+        self.tasks.values().filter(|task| matches!(task.kind, TaskKind::Confirmation(_))).map(|task| task.suspect)
+    }
 }
 
 pub struct Pool {
@@ -79,7 +119,10 @@ pub struct Pool {
     /// Off, it gives the figures for silence detection alone in `journal/flapping-links.md`.
     pub has_outage_monitors: bool,
     pub outage_message_count: u64,
-    units: FailureUnits,
+    /// By server. Empty unless a test runs them.
+    pub clocks: Vec<Clock>,
+    last_task_id: u64,
+    units: Arc<FailureUnits>,
     servers: Vec<Server>,
     in_transit: Vec<(ServerId, ServerId, DelaySamples, Message)>,
     rng: StdRng,
@@ -108,14 +151,26 @@ impl Pool {
                 outages: OutageMonitor::default(),
                 next_round_time: None,
                 next_probe_time: PROBE_INTERVAL.mul_f64(rng.random()),
-                last_run_time: Duration::ZERO,
-                investigations: BTreeMap::new(),
+                tasks: BTreeMap::new(),
+                heartbeat_times: BTreeMap::new(),
             }
         };
         let servers = (0..SERVER_COUNT).map(create_server).collect();
-        let (units, suspects, in_transit) = (FailureUnits::new(&map), SuspectTable::default(), Vec::new());
+        let (units, suspects, in_transit) = (Arc::new(FailureUnits::new(&map)), SuspectTable::default(), Vec::new());
         let (now, has_outage_monitors, outage_message_count) = (Duration::ZERO, true, 0);
-        Self { now, map, suspects, has_outage_monitors, outage_message_count, units, servers, in_transit, rng }
+        Self {
+            now,
+            map,
+            suspects,
+            has_outage_monitors,
+            outage_message_count,
+            clocks: Vec::new(),
+            last_task_id: 0,
+            units,
+            servers,
+            in_transit,
+            rng,
+        }
     }
 
     pub fn is_down(&self, server: ServerId) -> bool {
@@ -153,17 +208,18 @@ impl Pool {
     }
 
     fn run_timers(&mut self, server: &mut Server) {
-        let scheduling_delay = self.now - std::mem::replace(&mut server.last_run_time, self.now) - STEP;
-        if !scheduling_delay.is_zero() {
-            server.delays.record_scheduling_delay(self.now, scheduling_delay);
-        }
         if server.next_probe_time <= self.now {
-            server.next_probe_time = self.now + PROBE_INTERVAL.mul_f64(self.rng.random_range(0.85..1.15));
+            server.delays.record_scheduling_delay(self.now, self.now - server.next_probe_time);
+            server.next_probe_time = self.now + draw_probe_interval(&mut self.rng);
             self.send_probes(server);
         }
-        for (suspect, mut investigation) in std::mem::take(&mut server.investigations) {
-            if is_reachable(&server.map, suspect) && self.continue_investigation(server, suspect, &mut investigation) {
-                server.investigations.insert(suspect, investigation);
+        let due_tasks = server.tasks.iter().filter(|(_, task)| task.deadline <= self.now);
+        for task_id in Vec::from_iter(due_tasks.map(|(task_id, _)| *task_id)) {
+            self.run_task(server, task_id);
+        }
+        if let Some(clock) = self.clocks.get_mut(server.id.0 as usize) {
+            for (peer, message) in clock.poll_requests(self.now, &server.map, server.id, &mut self.rng) {
+                self.send_message(server, peer, message);
             }
         }
         if self.has_outage_monitors && server.next_round_time.take_if(|time| *time <= self.now).is_some() {
@@ -182,71 +238,132 @@ impl Pool {
         }
     }
 
+    fn add_task(&mut self, server: &mut Server, suspect: ServerId, kind: TaskKind, delay: Duration) -> u64 {
+        self.last_task_id += 1;
+        let task = Task { suspect, kind, acknowledgment_counts: vec![0], deadline: self.now + delay };
+        server.tasks.insert(self.last_task_id, task);
+        self.last_task_id
+    }
+
+    fn send_ping(&mut self, server: &mut Server, task_id: u64, ping: Ping) {
+        self.send_message(
+            server,
+            ping.relay.unwrap_or(ping.target),
+            Message::Ping { origin: server.id, task_id, ping },
+        );
+    }
+
     fn send_probes(&mut self, server: &mut Server) {
-        let random_start = self.rng.random_bool(0.25).then(|| self.rng.random_range(0..SERVER_COUNT));
-        for start in [server.id.0 + 1].into_iter().chain(random_start) {
-            let target = (start..start + SERVER_COUNT).map(|index| ServerId(index % SERVER_COUNT)).find(|target| {
-                *target != server.id
-                    && is_reachable(&server.map, *target)
-                    && !server.investigations.contains_key(target)
-            });
-            server.investigations.extend(target.map(|target| (target, Investigation::default())));
+        let has_random_probe = self.rng.random_ratio(1, RANDOM_PROBE_TICK_COUNT as u32);
+        for predecessor in [Some(server.id)].into_iter().chain(has_random_probe.then_some(None)) {
+            let target = choose_probe_target(&server.map, predecessor, |id| server.is_investigating(id), &mut self.rng);
+            if let Some(target) = target.filter(|target| *target != server.id) {
+                let task_id = self.add_task(server, target, TaskKind::Probe, PROBE_TIMEOUT);
+                self.send_ping(server, task_id, Ping { probe_index: SUSPECT_PROBE_INDEX, target, relay: None });
+            }
         }
         if !is_reachable(&server.map, server.id) && server.outages.is_link_stable(self.now) {
             self.send_message(server, LEADER, Message::ReadmissionRequest);
         }
     }
 
-    /// Returns false at its end.
-    fn continue_investigation(&mut self, server: &mut Server, suspect: ServerId, state: &mut Investigation) -> bool {
-        state.unresponsive_time += STEP;
-        if state.unresponsive_time == PROBE_TIMEOUT {
-            server.outages.record_late_probe();
-            server.next_round_time.get_or_insert(self.now);
+    fn start_investigation(&mut self, server: &mut Server, suspect: ServerId, prior_time: Duration) {
+        if [server.id, suspect].iter().all(|id| is_reachable(&server.map, *id)) && !server.is_investigating(suspect) {
+            let investigation =
+                Investigation::new(self.now, &server.map, server.id, suspect, prior_time, &mut self.rng);
+            let task_id = self.add_task(server, suspect, TaskKind::Investigation(investigation), Duration::ZERO);
+            self.run_task(server, task_id);
         }
-        if state.next_ping_time <= self.now {
-            state.next_ping_time = self.now + server.delays.get_ping_interval(self.now, Some(suspect));
-            self.send_message(server, suspect, Message::Ping { suspect });
-            let relay = ServerId(self.rng.random_range(0..SERVER_COUNT));
-            if state.unresponsive_time >= PROBE_TIMEOUT
-                && ![suspect, server.id].contains(&relay)
-                && is_reachable(&server.map, relay)
-            {
-                state.control_count += 1;
-                self.send_message(server, relay, Message::Ping { suspect });
+    }
+
+    /// Continues a task after its deadline, or after its suspect's first answer.
+    fn run_task(&mut self, server: &mut Server, task_id: u64) {
+        let confirmation_count = server.iter_confirmed_suspects().count();
+        let Task { suspect, kind, acknowledgment_counts, .. } = server.tasks.remove(&task_id).unwrap();
+        let (now, is_answered) = (self.now, acknowledgment_counts[SUSPECT_PROBE_INDEX] > 0);
+        let (delays, pings) = (&mut server.delays, Vec::new());
+        let mut context = ProbeContext { now, delays, acknowledgment_counts: &acknowledgment_counts, pings };
+        let (mut pings, is_suspect_reachable) = (Vec::new(), is_reachable(&server.map, suspect));
+        let next_step = match kind {
+            TaskKind::Probe if !is_answered => {
+                server.outages.record_late_probe();
+                server.next_round_time.get_or_insert(now);
+                self.start_investigation(server, suspect, PROBE_TIMEOUT);
+                Some((TaskKind::LateProbe, PROBE_INTERVAL - PROBE_TIMEOUT))
             }
-        }
-        let timeout = server.delays.get_response_timeout(self.now, Some(suspect));
-        let mut deadline = timeout;
-        if state.is_confirmation {
-            let confirmed = server.investigations.iter().filter(|(_, other)| other.is_confirmation).map(|(id, _)| *id);
-            let unit_count = self.units.count_units(confirmed.chain([suspect]));
-            deadline += compute_confirmation_timeout(timeout) + compute_extension(timeout, unit_count, false);
-        }
-        if state.unresponsive_time < deadline {
-            return true;
-        }
-        if state.control_answer_count >= RELAY_ANSWER_COUNT_MIN && is_reachable(&server.map, server.id) {
-            if state.is_confirmation {
-                self.mark_down(suspect);
-            } else {
-                self.send_message(server, LEADER, Message::SilenceReport { suspect, unresponsive_time: timeout });
+            TaskKind::LateProbe if !is_answered => {
+                self.send_message(server, LEADER, Message::Heartbeat);
+                None
             }
+            TaskKind::Investigation(mut investigation) => match investigation.poll_step(&mut context) {
+                ProbeStep::Wait(duration) => {
+                    pings = context.pings;
+                    Some((TaskKind::Investigation(investigation), duration))
+                }
+                ProbeStep::Done(finding) => {
+                    if finding == Some(FailureKind::Silent) {
+                        let report = TaskKind::Report { remaining_count: REPORT_COUNT_MAX };
+                        self.add_task(server, suspect, report, Duration::ZERO);
+                    }
+                    (!is_answered).then_some((TaskKind::LateAnswer(investigation), ANSWER_DELAY_MAX))
+                }
+            },
+            TaskKind::LateAnswer(investigation) if is_answered && is_suspect_reachable => {
+                investigation.record_late_answer(now, &mut server.delays);
+                None
+            }
+            TaskKind::Report { remaining_count: remaining_count @ 1.. } if is_suspect_reachable => {
+                let unresponsive_time = server.delays.get_response_timeout(now, Some(suspect));
+                self.send_message(server, LEADER, Message::SilenceReport { suspect, unresponsive_time });
+                Some((TaskKind::Report { remaining_count: remaining_count - 1 }, REPORT_INTERVAL))
+            }
+            TaskKind::Confirmation(mut confirmation) => {
+                let heartbeat_age = server.heartbeat_times.get(&suspect).map(|time| now - *time);
+                let evidence = ConfirmationEvidence { confirmation_count, heartbeat_age, is_refused: false };
+                let step = confirmation.poll_step(evidence, &mut context);
+                pings = context.pings;
+                for witness in confirmation.take_new_suspects() {
+                    self.start_investigation(server, witness, Duration::ZERO);
+                }
+                match step {
+                    ProbeStep::Wait(duration) => Some((TaskKind::Confirmation(confirmation), duration)),
+                    ProbeStep::Done(failed_servers) => {
+                        failed_servers.into_iter().for_each(|failed| self.mark_down(failed));
+                        None
+                    }
+                }
+            }
+            _ => None,
+        };
+        pings.into_iter().for_each(|ping| self.send_ping(server, task_id, ping));
+        if let Some((kind, delay)) = next_step {
+            server.tasks.insert(task_id, Task { suspect, kind, acknowledgment_counts, deadline: now + delay });
         }
-        false
     }
 
     fn handle_message(&mut self, server: &mut Server, sender: ServerId, message: Message) {
         match message {
-            Message::Ping { suspect } => self.send_message(server, sender, Message::Acknowledgment { suspect }),
-            Message::Acknowledgment { suspect } if suspect != sender => {
-                server.investigations.entry(suspect).and_modify(|state| state.control_answer_count += 1);
+            Message::Ping { ping, .. } if ping.target != server.id => self.send_message(server, ping.target, message),
+            Message::Ping { origin, task_id, ping: Ping { probe_index, .. } } => {
+                self.send_message(server, sender, Message::Acknowledgment { origin, task_id, probe_index });
             }
-            Message::Acknowledgment { suspect } => {
-                let Some(state) = server.investigations.remove(&suspect) else { return };
-                let late_server =
-                    if 2 * state.control_answer_count < state.control_count { server.id } else { suspect };
-                server.delays.record_answer_delay(self.now, late_server, state.unresponsive_time);
+            Message::Acknowledgment { origin, .. } if origin != server.id => self.send_message(server, origin, message),
+            Message::Acknowledgment { task_id, probe_index, .. } => {
+                let Some(Task { acknowledgment_counts: counts, .. }) = server.tasks.get_mut(&task_id) else { return };
+                counts.resize(counts.len().max(probe_index + 1), 0);
+                counts[probe_index] += 1;
+                if (probe_index, counts[probe_index]) == (SUSPECT_PROBE_INDEX, 1) {
+                    self.run_task(server, task_id);
+                }
+            }
+            Message::Heartbeat => _ = server.heartbeat_times.insert(sender, self.now),
+            Message::ClockRequest { nonce } => {
+                let reading = self.clocks[server.id.0 as usize].get_reading(self.now);
+                self.send_message(server, sender, Message::ClockReply { nonce, reading });
+            }
+            Message::ClockReply { nonce, reading } => {
+                let address = &self.map.servers[sender.0 as usize].address;
+                self.clocks[server.id.0 as usize].rounds.record_reading(self.now, address, nonce, reading);
             }
             Message::Outage(message) => {
                 if let Some(reply) = server.outages.handle_message(self.now, message) {
@@ -254,19 +371,18 @@ impl Pool {
                     server.next_round_time.get_or_insert(self.now);
                 }
             }
-            Message::SilenceReport { suspect, unresponsive_time } if suspect != LEADER => {
-                let siblings = self.units.list_siblings(&self.map, suspect).into_iter();
-                let sibling_time = compute_confirmation_timeout(unresponsive_time);
-                for (id, unresponsive_time) in
-                    siblings.map(|id| (id, sibling_time)).chain([(suspect, unresponsive_time)])
+            Message::SilenceReport { suspect, unresponsive_time } => {
+                let (units, report) = (self.units.clone(), (suspect, FailureKind::Silent));
+                if suspect != LEADER
+                    && !self.is_down(sender)
+                    && !self.is_down(suspect)
+                    && server.iter_confirmed_suspects().all(|other| units.get_unit(other) != units.get_unit(suspect))
                 {
-                    if id != LEADER && !server.investigations.get(&id).is_some_and(|state| state.is_confirmation) {
-                        let state = Investigation { unresponsive_time, is_confirmation: true, ..Default::default() };
-                        server.investigations.insert(id, state);
-                    }
+                    let confirmation =
+                        Confirmation::new(&self.map, units, LEADER, report, unresponsive_time, &mut self.rng);
+                    self.add_task(server, suspect, TaskKind::Confirmation(confirmation), Duration::ZERO);
                 }
             }
-            Message::SilenceReport { .. } => {}
             Message::FlappingReport => {
                 self.suspects.record_flapping(self.now, sender);
                 self.mark_down(sender);
