@@ -8,7 +8,7 @@ CASE_CONTROL=1 drops no packets.
 from harness.namespaces import enter_network_namespace
 from harness.packet_filters import CLIENT_GROUP_ID, run_client, set_packet_rules
 from harness.servers import NetworkServers
-from support import IS_CONTROL, assert_true, describe_process, run_case
+from support import IS_CONTROL, assert_true, describe_process, run_case, run_process
 
 CLIENT_TIMEOUT_SECONDS = 70
 CLIENT_SOURCE = """
@@ -21,6 +21,8 @@ verify_checkpoint(run, 1)
 
 
 def check_behaviour(pool):
+    # A link drops packets after their segmentation. The filter would otherwise see several small ones as one.
+    run_process("ip", "link", "set", "lo", "gso_max_segs", 1, check=True)
     NetworkServers(pool).adopt_cluster()
     if not IS_CONTROL:
         set_packet_rules(f"meta skgid {CLIENT_GROUP_ID} ct mark set 1", "ct mark 1 meta length gt 1500 drop")

@@ -33,7 +33,7 @@ use self::tunnel::TunnelRoutes;
 use crate::buffer_pool::BufferPool;
 use crate::credential::Credential;
 use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
-use crate::dial::connect_address;
+use crate::dial::{PacketSize, connect_address};
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{Destination, HANDSHAKE_TIMEOUT, authenticate_server, exchange_echo};
 use crate::link::{CONGESTION_REPORT_LIFETIME, GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
@@ -126,6 +126,7 @@ impl Connector {
     }
 
     /// Like [`Self::new`], for requests that any server of the pool can answer. An address may be an alias.
+    /// Its connections have small packets, so that the map arrives despite an MTU fault.
     pub fn for_any_server(credential: Credential) -> Self {
         Self::with_siblings(credential, true, Arc::default())
     }
@@ -433,15 +434,15 @@ impl ConnectionTask {
             biased;
             Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.pool, None), stream) => Err(error),
             result = outbox.send_frames(stream, |_| (), || async { stream.writable().await.map_err(convert_io_error) }) => result,
-            error = self.dialer.siblings.tunnel_routes.wait_for_proxy_failure(proxy) => Err(error),
+            error = self.dialer.siblings.tunnel_routes.wait_for_route_failure(proxy, stream) => Err(error),
             Err(error) = self.connection.watch_silence(stream) => Err(error),
         }
     }
 
-    async fn open_stream(&self, proxy_address: Option<&str>) -> Result<TcpStream> {
+    async fn open_stream(&self, proxy_address: Option<&str>, size: PacketSize) -> Result<TcpStream> {
         let (address, credential) = (self.connection.address.as_str(), &self.dialer.credential);
         let (mut stream, connect_time) =
-            connect_address(proxy_address.unwrap_or(address), credential.claims.role).await?;
+            connect_address(proxy_address.unwrap_or(address), credential.claims.role, size).await?;
         if proxy_address.is_none() {
             let mut requests = self.connection.requests.lock();
             self.record_answer(requests.outstanding.find_first_send_time());

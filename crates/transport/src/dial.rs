@@ -31,12 +31,28 @@ const HINT_TIMEOUT: Duration = Duration::from_millis(3500);
 /// Notifications have no replies, so nothing else would notice.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// Fits the smallest MTU of IPv6. The handshake announces it, so it limits both directions.
+const SMALL_SEGMENT_BYTES: u32 = 1220;
+
+/// The size of a connection's packets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PacketSize {
+    /// The MTU of the route.
+    Full,
+    /// Passes a link that silently drops packets of its configured MTU.
+    Small,
+}
+
 /// How many of the process's connects may make further attempts at once. If more are late, the cause is congestion.
 static RACE_BUDGET: Semaphore = Semaphore::const_new(2);
 
 /// The intervals are multiplied by the duration of the process's last handshake divided by this, if that is longer.
 const CALM_HANDSHAKE_MILLISECONDS: u64 = 50;
 static LAST_HANDSHAKE_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
+
+pub(crate) fn has_small_packets(stream: &TcpStream) -> bool {
+    SockRef::from(stream).tcp_mss().is_ok_and(|bytes| bytes <= SMALL_SEGMENT_BYTES)
+}
 
 /// Records how long it took to connect and authenticate.
 pub(crate) fn record_handshake(duration: Duration) {
@@ -48,10 +64,10 @@ pub(crate) fn get_congestion_factor() -> u32 {
 }
 
 /// Connects on behalf of a process whose credential has `role`. Also returns the time before the first attempt.
-pub(crate) async fn connect_address(address: &str, role: Role) -> Result<(TcpStream, Instant)> {
+pub(crate) async fn connect_address(address: &str, role: Role, size: PacketSize) -> Result<(TcpStream, Instant)> {
     let host = resolve_host(address).await.map_err(convert_io_error)?;
     let connect_time = Instant::now();
-    let connect = timeout(CONNECT_TIMEOUT, connect_host(address, &host, role)).await;
+    let connect = timeout(CONNECT_TIMEOUT, connect_host(address, &host, role, size)).await;
     let connect = connect.map_err(|_| Error::Io(format!("no TCP connection within {CONNECT_TIMEOUT:?}")))?;
     let stream = connect.map_err(convert_io_error)?;
     // A connect to a closed local port in the ephemeral range can reach its own socket.
@@ -69,26 +85,26 @@ pub(crate) async fn connect_address(address: &str, role: Role) -> Result<(TcpStr
 pub async fn is_connection_refused(address: &str) -> bool {
     let Ok(host) = resolve_host(address).await else { return false };
     let address_count = if host.has_first_answered { 1 } else { host.addresses.len() };
-    let connect = connect_any_address(&host.addresses[..address_count]).await;
+    let connect = connect_any_address(&host.addresses[..address_count], PacketSize::Full).await;
     connect.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// Returns whether the path of `stream` works again, while the kernel still waits long for its next retransmission.
 pub(crate) async fn has_path_recovered(stream: &TcpStream) -> bool {
     let Some(address) = stream.peer_addr().ok().filter(|_| is_retransmission_late(stream)) else { return false };
-    let attempts = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_socket(address));
+    let attempts = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_socket(address, PacketSize::Full));
     matches!(timeout(CONNECT_TIMEOUT, attempts).await, Ok(Ok(_))) && is_retransmission_late(stream)
 }
 
 /// Falls back from hinted addresses to those of a lookup.
-async fn connect_host(address: &str, host: &ResolvedHost, role: Role) -> io::Result<TcpStream> {
-    let mut connect = pin!(connect_stream(&host.addresses, role));
+async fn connect_host(address: &str, host: &ResolvedHost, role: Role, size: PacketSize) -> io::Result<TcpStream> {
+    let mut connect = pin!(connect_stream(&host.addresses, role, size));
     if !host.is_hinted {
         return connect.await;
     }
     let connect_after_lookup = pin!(async {
         refresh_address(address);
-        connect_stream(&resolve_host(address).await?.addresses, role).await
+        connect_stream(&resolve_host(address).await?.addresses, role, size).await
     });
     match timeout(HINT_TIMEOUT * get_congestion_factor(), &mut connect).await {
         Ok(Ok(stream)) => Ok(stream),
@@ -100,8 +116,8 @@ async fn connect_host(address: &str, host: &ResolvedHost, role: Role) -> io::Res
     }
 }
 
-async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpStream> {
-    let stream = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_any_address(addresses)).await?;
+async fn connect_stream(addresses: &[SocketAddr], role: Role, size: PacketSize) -> io::Result<TcpStream> {
+    let stream = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_any_address(addresses, size)).await?;
     if role == Role::Server
         && let Err(error) = SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))
     {
@@ -112,11 +128,11 @@ async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpS
 
 /// Starts a connect to each of `addresses` in order, and returns the first that succeeds. If all fail, a refusal is
 /// the error, since only that comes from the host.
-async fn connect_any_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+async fn connect_any_address(addresses: &[SocketAddr], size: PacketSize) -> io::Result<TcpStream> {
     let (mut connects, mut remaining) = (FuturesUnordered::new(), addresses.iter());
     let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
     loop {
-        connects.extend(remaining.next().copied().map(connect_socket));
+        connects.extend(remaining.next().map(|&address| connect_socket(address, size)));
         let result = match remaining.len() {
             0 => connects.next().await,
             _ => match timeout(ADDRESS_INTERVAL * get_congestion_factor(), connects.next()).await {
@@ -134,9 +150,14 @@ async fn connect_any_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> 
 }
 
 /// The options are set before the handshake, which initializes the congestion control.
-async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+async fn connect_socket(address: SocketAddr, size: PacketSize) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     set_options(SockRef::from(&socket))?;
+    if size == PacketSize::Small
+        && let Err(error) = SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)
+    {
+        tracing::debug!(%error, "cannot set TCP_MAXSEG");
+    }
     delay_acknowledgments(&socket);
     // The kernel resets that option when the connection is established.
     socket.connect(address).await.inspect(delay_acknowledgments)

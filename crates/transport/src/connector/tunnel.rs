@@ -3,7 +3,8 @@
 //! The *proxy* only copies bytes, so the destination authenticates and authorizes the client as usual.
 //!
 //! A link that drops only large packets passes every handshake. So after a silent connection, the next one counts as open only
-//! once it has passed a large echo.
+//! once it has passed a large echo. If no tunnel passes it either, the fault is at one end, and a direct connection with
+//! small packets is tried.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +13,11 @@ use epochstore_protocol::{Error, MapVersion, PoolMap, Result, ServerId, draw_ran
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::ConnectionTask;
-use crate::dial::get_congestion_factor;
+use crate::dial::{PacketSize, get_congestion_factor, has_small_packets};
 
 /// A tunnel is tried once direct connects have failed for this long, by when a failed server is usually marked down.
 const TUNNEL_DELAY: Duration = Duration::from_secs(3);
@@ -27,6 +28,8 @@ const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
 /// The bound of a session's concurrent attempts. If more connects are late, the cause is congestion.
 const ATTEMPT_COUNT_MAX: usize = 2;
+/// For this long after only small packets have reached a server, all new connections have them.
+const SMALL_PACKET_DURATION: Duration = Duration::from_secs(600);
 /// A slower handshake shows congestion, which explains the silence, and to which an echo would add.
 const ECHO_HANDSHAKE_DURATION_MAX: Duration = Duration::from_millis(500);
 
@@ -36,6 +39,9 @@ pub(super) struct TunnelRoutes {
     connect_times: Mutex<HashMap<ServerId, (MapVersion, Instant)>>,
     /// The addresses whose direct link has not been tested since a silent connection was closed.
     suspected_addresses: Mutex<HashSet<String>>,
+    /// When only small packets last reached a server.
+    small_packet_time: Mutex<Option<Instant>>,
+    small_packets_needed: Notify,
     attempts: Semaphore,
 }
 
@@ -45,6 +51,8 @@ impl Default for TunnelRoutes {
             map: watch::Sender::default(),
             connect_times: Mutex::default(),
             suspected_addresses: Mutex::default(),
+            small_packet_time: Mutex::default(),
+            small_packets_needed: Notify::new(),
             attempts: Semaphore::new(ATTEMPT_COUNT_MAX),
         }
     }
@@ -64,6 +72,10 @@ impl TunnelRoutes {
 
     pub fn clear_suspicion(&self, address: &str) {
         self.suspected_addresses.lock().remove(address);
+    }
+
+    fn are_small_packets_needed(&self) -> bool {
+        self.small_packet_time.lock().is_some_and(|time| time.elapsed() < SMALL_PACKET_DURATION)
     }
 
     /// Returns the server at `address` and the time from which a tunnel to it is tried, unless the map lacks it.
@@ -88,9 +100,17 @@ impl TunnelRoutes {
         Some((proxy, entry.address.clone()))
     }
 
-    /// Returns the error that ends a tunnel, once the map says that its `proxy` has failed.
-    pub async fn wait_for_proxy_failure(&self, proxy: Option<ServerId>) -> Error {
-        let Some(proxy) = proxy else { return std::future::pending().await };
+    /// Returns the error that ends a connection: for a tunnel, once the map says that its `proxy` has failed, and else once
+    /// another connection has found that only small packets pass.
+    pub async fn wait_for_route_failure(&self, proxy: Option<ServerId>, stream: &TcpStream) -> Error {
+        let Some(proxy) = proxy else {
+            loop {
+                self.small_packets_needed.notified().await;
+                if !has_small_packets(stream) {
+                    return Error::Io("the connection was replaced by one with small packets".into());
+                }
+            }
+        };
         let is_reachable = |map: &Arc<PoolMap>| map.get_server(proxy).is_some_and(|entry| entry.is_reachable());
         let mut maps = self.map.subscribe();
         // Boxed, so that a direct connection does not keep its state. The sender outlives this call.
@@ -107,15 +127,25 @@ impl ConnectionTask {
     /// Returns an authenticated stream, and its proxy if it has one. An error is that of the direct connect.
     pub(super) async fn open_stream_or_tunnel(&self) -> Result<(TcpStream, Option<ServerId>)> {
         let routes = &self.dialer.siblings.tunnel_routes;
-        let direct = async { Ok((self.open_stream(None).await?, None)) };
+        let is_small = self.dialer.is_any_server_accepted || routes.are_small_packets_needed();
+        let size = if is_small { PacketSize::Small } else { PacketSize::Full };
+        let direct = async { Ok((self.open_stream(None, size).await?, None)) };
         let route = (!self.dialer.is_any_server_accepted).then(|| routes.begin_connect(&self.connection.address));
         let Some((server, tunnel_time)) = route.flatten() else { return direct.await };
         let repeat_attempts = async {
             sleep_until(tunnel_time).await;
             loop {
                 sleep(ATTEMPT_DELAY).await;
-                if let Some(tunnel) = Box::pin(self.open_tunnel(server)).await {
-                    return tunnel;
+                // Another connection can meanwhile find that small packets pass, which ends the wait for a permit.
+                tokio::select! {
+                    biased;
+                    () = routes.small_packets_needed.notified(), if !is_small => {}
+                    tunnel = Box::pin(self.open_tunnel(server)) => if let Some(tunnel) = tunnel {
+                        return tunnel;
+                    },
+                }
+                if !is_small && let Some(stream) = Box::pin(self.open_small_packet_stream()).await {
+                    return (stream, None);
                 }
             }
         };
@@ -137,9 +167,24 @@ impl ConnectionTask {
         let routes = &self.dialer.siblings.tunnel_routes;
         let _permit = routes.attempts.acquire().await;
         let (proxy, address) = routes.choose_proxy(server)?;
-        let stream =
-            timeout(scale_for_congestion(TUNNEL_TIMEOUT), self.open_stream(Some(&address))).await.ok()?.ok()?;
+        let stream = timeout(scale_for_congestion(TUNNEL_TIMEOUT), self.open_stream(Some(&address), PacketSize::Full))
+            .await
+            .ok()?
+            .ok()?;
         tracing::warn!(%server, %proxy, "this host cannot connect to a server, and reaches it through another");
         Some((stream, Some(proxy)))
+    }
+
+    /// Returns `None` unless the direct connection of this call waits for its echo.
+    async fn open_small_packet_stream(&self) -> Option<TcpStream> {
+        let (routes, address) = (&self.dialer.siblings.tunnel_routes, &self.connection.address);
+        routes.suspected_addresses.lock().get(address)?;
+        let open = self.open_stream(None, PacketSize::Small);
+        let stream = timeout(scale_for_congestion(TUNNEL_TIMEOUT), open).await.ok()?.ok()?;
+        if routes.small_packet_time.lock().replace(Instant::now()).is_none() {
+            tracing::warn!(address, "only small packets pass between this host and a server; check the MTU");
+        }
+        routes.small_packets_needed.notify_waiters();
+        Some(stream)
     }
 }

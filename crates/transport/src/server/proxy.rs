@@ -7,7 +7,7 @@ use tokio::net::TcpStream;
 use super::{Server, Service};
 use crate::credential::Identity;
 use crate::descriptors::OPEN_SOCKETS;
-use crate::dial::connect_address;
+use crate::dial::{PacketSize, connect_address};
 use crate::resolver::refresh_address;
 use crate::socket::convert_io_error;
 
@@ -24,8 +24,9 @@ impl<S: Service> Server<S> {
             return Err(Error::PermissionDenied(format!("a tunnel to {address:?}, which is no reachable server")));
         }
         let _permits = (self.clients.admit_connection()?, self.clients.admit_connection()?, OPEN_SOCKETS.add_socket());
-        let (mut server, _) =
-            connect_address(address, identity.claims.role).await.inspect_err(|_| refresh_address(address))?;
+        let (mut server, _) = connect_address(address, identity.claims.role, PacketSize::Full)
+            .await
+            .inspect_err(|_| refresh_address(address))?;
         let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
         let copy_bytes =
             async |reader, mut writer| copy_buf(&mut BufReader::with_capacity(BUFFER_BYTES, reader), &mut writer).await;
