@@ -195,6 +195,7 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
     let (superblock_file, contents) = (SuperblockFile::open(disk, superblock.clone())?, superblock.clone());
     write_permission.write_or_defer(disk, move |disk| {
         SuperblockFile::create(disk, contents)?;
+        disk.unshare_pool_files();
         if is_superblock_new { disk.claim_directory() } else { Ok(()) }
     })?;
 
