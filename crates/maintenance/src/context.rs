@@ -59,6 +59,7 @@ pub(crate) struct Context {
     /// The fetches of the orders that this server executes, by holder.
     pub source_fetches: OutstandingRequests,
     pub fetch_window: RequestWindow,
+    pub fetch_backlog: repair::FetchBacklog,
     pub order_finished: Notify,
     pub deletes: DeleteQueue,
     pub sweeps: SweepSchedule,
@@ -90,6 +91,7 @@ impl Context {
             repair_orders: OutstandingRequests::default(),
             source_fetches: OutstandingRequests::default(),
             fetch_window: RequestWindow::new(repair::FETCH_WINDOW),
+            fetch_backlog: repair::FetchBacklog::default(),
             order_finished: Notify::new(),
             deletes: DeleteQueue::default(),
             sweeps: SweepSchedule::default(),

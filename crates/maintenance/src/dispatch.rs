@@ -1,6 +1,7 @@
 //! Distributes a group's repairs over its servers, so that no fragment passes through the leader.
 //! See `journal/distributed-rebuild.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochstore_group::Relocation;
@@ -8,11 +9,13 @@ use epochstore_protocol::{
     CopyId, FragmentId, FragmentMove, FragmentRequest, RepairOrder, RepairReceipt, RepairReply, Response, Result,
     ServerId, StripeLocation, StripeScope,
 };
+use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::context::{Context, create_response_error};
 use crate::led_group::LedGroup;
+use crate::repair::FETCH_WINDOW;
 use crate::request_window::{RequestWindow, WindowOptions};
 
 /// Upper bound of one group's outstanding orders. The executors' throttles bound their bytes.
@@ -22,6 +25,8 @@ const ORDER_WINDOW: WindowOptions =
     WindowOptions { target_latency: Duration::from_secs(2), size_min: 1, size_initial: 8, size_max: ORDER_COUNT_MAX };
 /// How long a deferred order stops its group. Meanwhile the servers that the group shares with critical work serve that.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(500);
+/// How long a busy server gets no order of this group. Its queued fetches last about twice as long.
+const BUSY_DELAY: Duration = FETCH_WINDOW.target_latency;
 
 /// The orders of one group.
 pub(crate) struct Dispatcher<'a> {
@@ -30,6 +35,8 @@ pub(crate) struct Dispatcher<'a> {
     window: RequestWindow,
     /// Separate, so that critical orders never wait for deferred ones.
     critical_window: RequestWindow,
+    /// Until when each server counts as busy, by whether it has refused a critical order.
+    busy_deadlines: Mutex<BTreeMap<(bool, ServerId), Instant>>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -39,6 +46,7 @@ impl<'a> Dispatcher<'a> {
             group,
             window: RequestWindow::new(ORDER_WINDOW),
             critical_window: RequestWindow::new(ORDER_WINDOW),
+            busy_deadlines: Mutex::default(),
         }
     }
 
@@ -54,16 +62,21 @@ impl<'a> Dispatcher<'a> {
         let mut order = Box::new(RepairOrder { stripe: stripe.clone(), source_indexes, moves, expiry_fence });
         let window = if order.is_critical() { &self.critical_window } else { &self.window };
         let key = (scope.container, stripe.id);
+        let mut slot = window.acquire_slot(1).await;
         loop {
-            let slot = window.acquire_slot(1).await;
+            let executor = self.wait_for_executor(&order).await;
             order.expiry_fence = self.context.read_group(scope.group, |view| view.expiry_fence)?;
-            let executor = self.choose_executor(&order);
             let _request = self.context.repair_orders.begin_request(executor);
             let request = FragmentRequest::Repair(order.clone());
             match self.context.session.call_holder(executor, scope, request, SmallVec::new()).await?.response {
+                Response::Repair(RepairReply::Busy) if !order.is_copy() => {
+                    self.busy_deadlines.lock().insert((order.is_critical(), executor), Instant::now() + BUSY_DELAY);
+                }
                 Response::Repair(RepairReply::Deferred) => {
                     slot.reset_window();
                     sleep(DEFERRAL_DELAY).await;
+                    drop(slot);
+                    slot = window.acquire_slot(1).await;
                 }
                 Response::Repair(RepairReply::Executed { receipts, damaged_indexes })
                     if receipts.iter().all(|receipts| are_receipts_complete(&order, receipts)) =>
@@ -85,12 +98,24 @@ impl<'a> Dispatcher<'a> {
 
     /// A copy crosses the network once if its destination fetches it. A decoding goes to the least busy source, because
     /// the destination already receives every decoded fragment of the group.
-    fn choose_executor(&self, order: &RepairOrder) -> ServerId {
-        let placement = self.context.get_placement();
-        let get_cost =
-            |server: &_| (placement.get_map().is_slow(*server), self.context.repair_orders.get_count(*server));
-        let sources = order.source_indexes.iter().map(|&index| order.stripe.holders[usize::from(index)]);
-        sources.filter(|_| !order.is_copy()).min_by_key(get_cost).unwrap_or(order.moves[0].destination)
+    async fn wait_for_executor(&self, order: &RepairOrder) -> ServerId {
+        if order.is_copy() {
+            return order.moves[0].destination;
+        }
+        loop {
+            let (placement, now) = (self.context.get_placement(), Instant::now());
+            let get_cost = |server: ServerId| {
+                let deadline = self.busy_deadlines.lock().get(&(order.is_critical(), server)).copied();
+                let ready_time = deadline.map_or(now, |deadline| deadline.max(now));
+                (placement.get_map().is_slow(server), ready_time, self.context.repair_orders.get_count(server), server)
+            };
+            let costs = order.source_indexes.iter().map(|&index| get_cost(order.stripe.holders[usize::from(index)]));
+            match costs.min_by_key(|&(is_slow, ready_time, order_count, _)| (is_slow, ready_time, order_count)) {
+                Some((_, ready_time, ..)) if ready_time > now => sleep_until(ready_time).await,
+                Some((.., server)) => return server,
+                None => return order.moves[0].destination,
+            }
+        }
     }
 }
 

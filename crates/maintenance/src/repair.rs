@@ -4,6 +4,7 @@
 //! logs is garbage like the fragments of a dead client.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,15 +38,63 @@ const FETCH_BYTES_MIN: usize = 16 << 10;
 /// The coding buffers are freed this long after the last order.
 const BUFFER_RETENTION_TIME: Duration = Duration::from_secs(1);
 
+/// The weight of the fetches that this server's accepted orders have not started yet: all, and those of critical orders.
+#[derive(Default)]
+pub(crate) struct FetchBacklog([AtomicUsize; 2]);
+
+/// One order's part of the backlog, until it is dropped.
+struct QueuedFetches<'a> {
+    totals: &'a [AtomicUsize],
+    weight: AtomicUsize,
+}
+
+impl FetchBacklog {
+    /// Critical orders do not count the others, which must not delay them.
+    fn get_weight(&self, is_critical: bool) -> usize {
+        self.0[usize::from(is_critical)].load(Ordering::Relaxed)
+    }
+
+    fn add_fetches(&self, is_critical: bool, weight: usize) -> QueuedFetches<'_> {
+        let totals = &self.0[..=usize::from(is_critical)];
+        totals.iter().for_each(|total| _ = total.fetch_add(weight, Ordering::Relaxed));
+        QueuedFetches { totals, weight: weight.into() }
+    }
+}
+
+impl QueuedFetches<'_> {
+    /// Fetches that replace failed ones exceed the order's weight.
+    fn remove_weight(&self, weight: usize) {
+        let subtract = |remaining: usize| Some(remaining.saturating_sub(weight));
+        let previous = self.weight.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract).unwrap_or_default();
+        self.totals.iter().for_each(|total| _ = total.fetch_sub(weight.min(previous), Ordering::Relaxed));
+    }
+}
+
+impl Drop for QueuedFetches<'_> {
+    fn drop(&mut self) {
+        self.remove_weight(usize::MAX);
+    }
+}
+
+fn get_fetch_weight(order: &RepairOrder) -> usize {
+    (order.stripe.shape.get_fragment_bytes() as usize).max(FETCH_BYTES_MIN)
+}
+
 /// Copies or decodes the fragments of `order` to their destinations.
 pub(crate) async fn execute_order(context: &Context, scope: StripeScope, order: &RepairOrder) -> Result<RepairReply> {
     order.validate()?;
     let (shape, is_copy) = (order.stripe.shape, order.is_copy());
     let fragment_count = order.moves.len() + if is_copy { 0 } else { usize::from(shape.data_count) };
     let class = if order.is_critical() { WorkClass::Critical } else { WorkClass::Rebuild };
+    // A queue of one window lasts until the next order arrives. Beyond that, another source would start sooner.
+    if !is_copy && context.fetch_backlog.get_weight(order.is_critical()) >= context.fetch_window.get_size() {
+        return Ok(RepairReply::Busy);
+    }
+    let fetch_count = if is_copy { order.moves.len() } else { shape.data_count.into() };
+    let queued_fetches = context.fetch_backlog.add_fetches(order.is_critical(), fetch_count * get_fetch_weight(order));
     let admission = context.throttle.admit_order(class, fragment_count * shape.get_fragment_bytes() as usize);
     let Some(_permit) = admission.await else { return Ok(RepairReply::Deferred) };
-    let repair = Repair { context, scope, order, damaged_indexes: Mutex::default() };
+    let repair = Repair { context, scope, order, queued_fetches, damaged_indexes: Mutex::default() };
     let receipts = async {
         let fragments = if is_copy { repair.copy_fragments().await? } else { repair.decode_fragments().await? };
         try_join_all(order.moves.iter().zip(fragments).map(|(item, fragment)| repair.store_fragment(item, fragment)))
@@ -79,6 +128,7 @@ struct Repair<'a> {
     context: &'a Context,
     scope: StripeScope,
     order: &'a RepairOrder,
+    queued_fetches: QueuedFetches<'a>,
     damaged_indexes: Mutex<Vec<u8>>,
 }
 
@@ -123,8 +173,10 @@ impl Repair<'_> {
     }
 
     async fn acquire_fetch_slot(&self) -> RequestSlot<'_> {
-        let fragment_bytes = self.order.stripe.shape.get_fragment_bytes() as usize;
-        self.context.fetch_window.acquire_slot(fragment_bytes.max(FETCH_BYTES_MIN)).await
+        let weight = get_fetch_weight(self.order);
+        let slot = self.context.fetch_window.acquire_slot(weight).await;
+        self.queued_fetches.remove_weight(weight);
+        slot
     }
 
     async fn fetch_source(&self, index: u8, slot: RequestSlot<'_>) -> Result<(u8, Bytes)> {

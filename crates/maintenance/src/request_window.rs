@@ -48,6 +48,10 @@ impl RequestWindow {
         Self { options, state, queue: tokio::sync::Mutex::new(()), slot_released: Notify::new() }
     }
 
+    pub fn get_size(&self) -> usize {
+        self.state.lock().size as usize
+    }
+
     pub async fn acquire_slot(&self, weight: usize) -> RequestSlot<'_> {
         let _queue_guard = self.queue.lock().await;
         loop {

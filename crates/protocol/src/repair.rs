@@ -77,6 +77,8 @@ pub enum RepairReply {
         /// The sources that had no intact copy.
         damaged_indexes: Vec<u8>,
     },
+    /// The server has enough decoding queued to fill its link, and has done nothing. Another source may be idle.
+    Busy,
 }
 
 #[cfg(test)]
