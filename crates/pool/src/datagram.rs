@@ -24,6 +24,7 @@ use crate::access_lease::{self, LeaseGrant};
 use crate::detector::{self, Report};
 use crate::format::has_pool_state;
 use crate::node::Node;
+use crate::repeated_message::Piece;
 use crate::speed::{self, SpeedMessage};
 use crate::view::{LeaderHint, Update, Versions};
 
@@ -70,6 +71,8 @@ pub(crate) enum Body {
     LeaderQuery,
     /// Measures the outages of a link.
     Outage(OutageMessage),
+    /// A part of a message that crosses a lossy link.
+    Piece(Piece),
 }
 
 pub(crate) struct DatagramSocket {
@@ -271,6 +274,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::Report(report) => detector::receive_report(node, report),
         Body::Heartbeat(server) => detector::receive_heartbeat(node, server),
         Body::Outage(message) => detector::handle_outage_message(node, &sender, message),
+        Body::Piece(piece) => node.message_receiver.handle_piece(piece),
         Body::Speed(message) => speed::handle_message(node, &node.socket.socket, &sender, message),
         Body::ClockRequest { nonce } => {
             let reading = node.timekeeper.clock.update_clock(|clock, now| clock.get_reading(now));

@@ -19,7 +19,7 @@ use crate::directory::{NodeDirectory, read_move_count};
 use crate::node::{Node, run_with_timeout};
 use crate::raft::{LOG_FILE_NAME, Voter};
 use crate::speed::{SpeedSource, monitor_speed};
-use crate::{Caller, DirectoryHistory, StoredData, forwarding, registration};
+use crate::{Caller, DirectoryHistory, StoredData, forwarding, registration, repeated_message};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
 /// Each hung device can keep three.
@@ -171,6 +171,16 @@ impl PoolNode {
     /// Supplies the memory of this server's indexes. `get_bytes` must not block. Only the first call counts.
     pub fn report_index_memory(&self, get_bytes: impl Fn() -> u64 + Send + Sync + 'static) {
         self.node.get_index_bytes.get_or_init(|| Box::new(get_bytes));
+    }
+
+    /// Sends `message` as repeated datagrams, or not at all if it exceeds [`crate::REPEATED_MESSAGE_BYTES_MAX`]. It may be lost or arrive twice.
+    pub fn send_repeated_message(&self, address: &str, message: &Bytes) {
+        repeated_message::send_message(&self.node, address, message);
+    }
+
+    /// Supplies the receiver of [`Self::send_repeated_message`]. `handle_message` must not block. Only the first call counts.
+    pub fn receive_repeated_messages(&self, handle_message: impl Fn(Bytes) + Send + Sync + 'static) {
+        self.node.message_receiver.handle_message.get_or_init(|| Box::new(handle_message));
     }
 
     /// Supplies the index replicas that this process has recovered, for `pool recover`. Call it before `handle_peer`.

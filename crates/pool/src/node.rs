@@ -21,6 +21,7 @@ use crate::directory::NodeDirectory;
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
 use crate::raft::{Voter, VoterSlot, describe_server, describe_stored_state};
 use crate::relay::{self, Relay};
+use crate::repeated_message::MessageReceiver;
 use crate::speed::{self, SpeedMonitor};
 use crate::timekeeping::{self, Timekeeper};
 use crate::view::{Origin, Publication, Versions, View};
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     /// For `call_server`. It is dropped when idle, so that the leader keeps no connection per server.
     call_connector: Mutex<Weak<Connector>>,
     pub socket: DatagramSocket,
+    pub message_receiver: MessageReceiver,
     pub detector: Detector,
     pub speed: SpeedMonitor,
     /// Returns the memory of this server's indexes, once it has a data plane.
@@ -71,6 +73,7 @@ impl Node {
             connector: Connector::new(options.credential.clone()),
             call_connector: Mutex::default(),
             socket: DatagramSocket::new(socket),
+            message_receiver: MessageReceiver::default(),
             detector: Detector::default(),
             speed: SpeedMonitor::default(),
             get_index_bytes: OnceLock::new(),

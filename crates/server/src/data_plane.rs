@@ -10,6 +10,7 @@ use epochstore_maintenance::{Maintenance, MaintenanceOptions};
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
     DeviceState, MapVersion, Result, ServerInstance, ServerState, ServerStatus, StorageStatus, TargetSpace, UsageLevel,
+    decode,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::{Access, Target};
@@ -106,6 +107,12 @@ impl DataPlane {
                 let node = node.clone();
                 Box::pin(async move { node.rewrite_files().await })
             }),
+        });
+        let receiving_hosts = Arc::downgrade(&hosts);
+        view.node.receive_repeated_messages(move |bytes| {
+            if let Some((hosts, (sender, group, message))) = receiving_hosts.upgrade().zip(decode(&bytes).ok()) {
+                hosts.deliver_messages(sender, vec![(group, message)]);
+            }
         });
         // Log replication has its own connections, so that it never queues behind the fragments of a rebuild.
         let connector = Connector::new(credential);

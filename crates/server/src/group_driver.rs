@@ -8,9 +8,10 @@ use bytes::Bytes;
 use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, Now};
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
+use epochstore_pool::REPEATED_MESSAGE_BYTES_MAX;
 use epochstore_protocol::{
     Error, GroupId, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry, ServerId,
-    ServerInstance, Threshold, UsageLevel, define_threshold,
+    ServerInstance, ServerState, Threshold, UsageLevel, define_threshold, encode,
 };
 use epochstore_transport::{Connector, Responder};
 use foldhash::HashMap;
@@ -265,13 +266,23 @@ impl GroupDriver {
     }
 
     fn send_outboxes(&mut self, placement: &Placement) {
-        let DriverContext { instance: sender, hosts, connector, .. } = &self.context;
+        let DriverContext { instance: sender, hosts, connector, view, .. } = &self.context;
+        let is_slow = |entry: &ServerEntry| entry.state == ServerState::Slow;
+        let is_sender_slow = placement.get_map().get_server(sender.server).is_some_and(is_slow);
         for (server, mut messages) in self.outboxes.drain() {
             if server == sender.server {
                 hosts.deliver_messages(*sender, messages);
                 continue;
             }
             let Some(entry) = placement.get_map().get_server(server) else { continue };
+            // Such a server is a replica only if the group has no other, and every commit then waits for its lossy link.
+            if is_sender_slow || is_slow(entry) {
+                for (group, message) in
+                    messages.iter().filter(|(_, message)| message.len() <= REPEATED_MESSAGE_BYTES_MAX)
+                {
+                    view.node.send_repeated_message(&entry.address, &encode(&(sender, group, message)).into());
+                }
+            }
             while !messages.is_empty() {
                 let mut byte_count = 0;
                 let last_index = messages.iter().position(|(_, message)| {
