@@ -34,12 +34,25 @@ Decoding on another thread would remove only the witness's share, and was not bu
 
 ## Two failures
 
-With only two survivors the group copies its index while it does not serve: a write with 6 million extents exceeds a timeout of 1.5 s
+With only two survivors the group copied its index while it did not serve: a write with 6 million extents exceeded a timeout of 1.5 s
 (`double_failover_copies_index`). Linking those two, with two witnesses, took 0.4 s, and was withdrawn. The wrong guess was that it adds no exposure,
 because the state is on two servers during a copy too. But until a copy is recorded, the failed servers' logs are still the group's. After a link
 they are superseded, and acknowledged writes depend on two disks until the backfill. A power loss that reaches two replicas first, and from which
-the other two never return, then lost the group's whole index. A test in `links.rs` now has that sequence. A safe variant must keep the failed
-replicas' logs adoptable until the backfill, although the link can have records that they lack.
+the other two never return, then lost the group's whole index. A test in `links.rs` now has that sequence.
+
+A write that is acknowledged before any copy can only be safe if the failed replicas' logs stay usable. That took three things.
+
+| problem | solution | rejected |
+|---|---|---|
+| They may lack records before the link. | The witnesses start at a committed position, which each record's header now gives to the backups. | A fixed count of records, because large batches exceed the pipeline's depth. |
+| They may have records beyond the link, which the new log has replaced. | Then the old leader is among them, and its images have only committed state. It replays its stored log up to the link. | Backups that apply only committed records, which changes every use of their state. |
+| A returning one would remove its log. | An odd attempt number marks the configuration, so the pool service's answer has that flag. A second link ends it. | A new field in all stored configurations. A release message, which a host can miss. |
+
+The write now takes 0.3 s. The backfills still stall their hosts afterwards, as after one failure. A former leader that has not restarted cannot undo its last
+records, so a group that loses both survivors can need its restart, and says so.
+
+A seeded test crashes two replicas with records in flight, writes, and then cuts the power at a random time, with two servers lost. Its 500 seeds pass, and reach the replay.
+Scenario seeds 50,000 to 50,599 pass, with 85 links of two survivors, but none of them needs an origin. The model checks have no second witness.
 
 ## Measurements
 
@@ -83,6 +96,6 @@ before the witness had continued it, and so refused a complete log. A directed t
 ## Not solved
 
 A leader that returns has no replica, so its groups fetch and install images while they do not serve. A paused server that is
-readmitted during a checkpoint therefore still costs a time that grows with the index. So does the loss of two replicas, or of a
+readmitted during a checkpoint therefore still costs a time that grows with the index. So does the loss of a
 survivor before the backfill. The first needs the old leader to serve until the returning one is backfilled, and the map alone
 names the leader.

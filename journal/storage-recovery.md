@@ -67,8 +67,12 @@ power losses, as did 1,000 random file damages. It does not model the loss of di
 - Compaction first dropped a fragment that it could not read, and nobody would have learned of the loss. It now keeps an empty
   record that reads as `Corrupt`, so that the scrub repairs it.
 
-## A full XFS with shared extents (open)
+## A full XFS with shared extents
 
-After `cp -a` within XFS, an overwrite needs new blocks, so a start fails at its superblock. Truncating the 2 MiB spare file and repeating the write
-did not help: `reflinked_full_disk_blocks_start` failed with the same error, for a reason that was not examined. A segment would also need
-`FALLOC_FL_UNSHARE_RANGE` before its reuse, and the pool service's files are overwritten in the same way.
+After `cp -a` within XFS, an overwrite needs new blocks, so a start failed at its superblock. Truncating the spare file and repeating the write
+did not help at first. The wrong guess was that a spare is never shared, because it is never written. The case's directory was itself a copy, which had written its zeros.
+A sparse copy would have left it without blocks. A start now replaces such a spare.
+
+The spare has 1.5 MiB beyond the segment that a restart needs. A refused overwrite frees 256 KiB of that; XFS took 128 KiB for one block. If space is short,
+`FALLOC_FL_UNSHARE_RANGE` is applied to the pool service's files, to a resumed head, and to a free segment, which is deleted if that fails. Doing so always would copy
+whole segments. Pool files above about 1 MiB in total would still not fit. The test is `reflinked_full_disk_blocks_start`.

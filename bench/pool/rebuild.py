@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import operator
 import random
 import statistics
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,7 +18,7 @@ import epochstore
 from bench.pool.measured_pool import MeasuredPool, start_measured_pool
 from bench.results import MEBIBYTE, print_record
 from harness.pool import Record
-from harness.routed_links import Router, start_routed_pool
+from harness.routed_links import Host, Router, start_routed_pool
 
 LOADS = ["idle", "reads", "critical-reads", "writes"]
 # Smaller than the stripes of a checkpoint, so that each group of a scaled-down pool still has many.
@@ -55,7 +57,31 @@ def read_periodically(array: epochstore.ByteArray, data_bytes: int, is_finished:
     return {"read_ms": 1000 * statistics.median(durations), "read_ms_max": 1000 * max(durations)}
 
 
-def measure_rebuild(pool: MeasuredPool, array: epochstore.ByteArray, data_bytes: int, load: str) -> None:
+def start_link_meter(router: Router, hosts: list[Host], link_mbit: int) -> Callable[[int, float], Record]:
+    """Return a function that compares the traffic since this call with the limit of `server_count` links in `seconds`."""
+
+    def count_bytes() -> list[list[int]]:
+        return [[router.count_link_bytes([host], direction) for host in hosts] for direction in ("sent", "received")]
+
+    def describe_traffic(server_count: int, seconds: float) -> Record:
+        sent, received = (list(map(operator.sub, *pair)) for pair in zip(count_bytes(), start_bytes, strict=True))
+        return {
+            "link_share": sum(received) * 8 / (server_count * link_mbit * 1e6 * seconds),
+            "busiest_sender": max(sent) * server_count / sum(sent),
+            "busiest_receiver": max(received) * server_count / sum(received),
+        }
+
+    start_bytes = count_bytes()
+    return describe_traffic
+
+
+def measure_rebuild(
+    pool: MeasuredPool,
+    array: epochstore.ByteArray,
+    data_bytes: int,
+    load: str,
+    links: tuple[Router, list[Host], int] | None,
+) -> None:
     """Exclude servers, and time their rebuild until one more failure is tolerated, or until the writers end."""
     status, is_critical, is_finished = pool.get_status(), load == "critical-reads", threading.Event()
     candidates = [it for it in status["servers"] if it["storage"] and it["id"] not in status["service_voters"]]
@@ -72,6 +98,7 @@ def measure_rebuild(pool: MeasuredPool, array: epochstore.ByteArray, data_bytes:
                 client = executor.submit(read_periodically, array, data_bytes, is_finished)
             time.sleep(max(0, start_time - time.monotonic()))
             start_bytes = status["device_read_bytes"] - sum(it["storage"]["device_read_bytes"] for it in lost_servers)
+            describe_traffic = start_link_meter(*links) if links else None
             while True:
                 time.sleep(POLL_SECONDS)
                 status, seconds = pool.get_status(), time.monotonic() - start_time
@@ -88,6 +115,7 @@ def measure_rebuild(pool: MeasuredPool, array: epochstore.ByteArray, data_bytes:
         seconds=seconds,
         device_read_mib_per_second=(status["device_read_bytes"] - start_bytes) / MEBIBYTE / seconds,
         map_version=status["map_version"],
+        **(describe_traffic(status["servers_up"], seconds) if describe_traffic else {}),
         **(client.result() if client else {}),
     )
     pool.wait_until_settled()
@@ -117,6 +145,7 @@ def main() -> None:
     )
     args = parser.parse_args()
     binary, directory = args.binary.resolve(), args.directory.resolve()
+    links = None
     with contextlib.ExitStack() as stack:
         if args.pool:
             pool = MeasuredPool(directory, 0, binary)
@@ -125,7 +154,9 @@ def main() -> None:
             directory.mkdir(parents=True, exist_ok=True)
             parent_directory = stack.enter_context(tempfile.TemporaryDirectory(dir=directory))
             pool = MeasuredPool(Path(parent_directory, "pool"), args.servers, binary)
-            hosts = Router(host_qdisc="bfifo limit 2m").add_hosts(args.servers, args.link_mbit)
+            router = Router(host_qdisc="bfifo limit 2m")
+            hosts = router.add_hosts(args.servers, args.link_mbit)
+            links = (router, hosts, args.link_mbit)
             stack.enter_context(start_routed_pool(pool, hosts))
         else:
             pool = stack.enter_context(start_measured_pool(binary, directory, args.servers))
@@ -135,5 +166,5 @@ def main() -> None:
         print_record("healthy", **write_data(array, 0, data_bytes))
         pool.wait_until_settled()
         for load in args.loads:
-            measure_rebuild(pool, array, data_bytes, load)
+            measure_rebuild(pool, array, data_bytes, load, links)
         verify_data(array, data_bytes)

@@ -44,6 +44,26 @@ subroutine check_names(names)
 end subroutine
 end
 """,
+    "section of a pointer to a component": """
+type box_t
+  integer :: rank = 0, start = 0
+end type
+type(box_t), target :: boxes(3)
+integer, pointer :: starts(:)
+boxes%start = [1, 2, 3]
+starts => boxes%start
+call pass_section(starts)
+contains
+subroutine pass_section(starts)
+  integer, pointer :: starts(:)
+  call check_starts(starts(2:))
+end subroutine
+subroutine check_starts(starts)
+  integer, intent(in) :: starts(:)
+  print *, all(starts == [2, 3])
+end subroutine
+end
+""",
     "copied component": """
 type cell_t
   real(8) :: temperature = 0, salinity = 0

@@ -35,7 +35,8 @@ built: their attributes and two kinds would multiply about 1,000 procedures.
 
 **Open.** Sections of `character(:)` arrays transfer other elements, as in 0.4.0 (fortran_deferred_length_section). A plausible
 uninitialized `span` still causes the refusal of a section (fortran_15_small_span_refuses_section), and of a whole array as another index argument or as names.
-Accepting those would transfer wrong elements of pointers. It never causes a wrong transfer.
+Accepting those would transfer wrong elements of pointers. It never causes a wrong transfer. A dummy argument of a fixed type is no way out. With gfortran 15 and a pointer
+`p` to the components 1 to 6, `integer :: s(:, :)` received `p(:, 2:)` as 2, 0, 3, 0, and with `contiguous` it received a function's pointer as 1, 0, 2, 0, 3, 0.
 
 **Cost.** Up to two `msync` calls for an argument that was refused before.
 

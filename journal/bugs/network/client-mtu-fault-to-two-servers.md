@@ -12,6 +12,10 @@ so that one was silent for another 12 s.
 
 **Fix.** Any end of a connection that has been silent for 3 s leads to the echo.
 
-**Limit.** If the fault affects the links to all servers, no tunnel can help: `client_mtu_fault_to_all_servers` is an expected failure.
+**All servers.** No tunnel helps if the client's own link has the fault. After a failed tunnel, the client therefore connects directly with `TCP_MAXSEG` at 1,220, which limits
+both directions. If that passes the echo, it replaces all its connections. The first version left the others open, and the case did not end within 70 s, presumably because each was silent for its own 12 s.
+It now takes 20 s. Connections for maps and pool requests always have small segments, because a large map would otherwise never arrive; no test has such a map.
 
-**Test.** The case `client_mtu_fault_to_two_servers`.
+The case had to turn off segmentation offload. Its filter saw several small segments as one large packet, which no link does.
+
+**Tests.** The cases `client_mtu_fault_to_two_servers` and `client_mtu_fault_to_all_servers`.

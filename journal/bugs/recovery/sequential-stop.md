@@ -19,7 +19,9 @@ returned with the disks of that stop while the third is missing. Any rule that s
 three simultaneous faults, and a simultaneous stop has always had the same [limit](old-voters.md). The refusal took only one fault.
 
 **Still refused.** If two of the last three voters are missing, the third alone could be the old disk of `one_old_disk_passes_as_clean_stop`,
-which is within the failure model. The operator decides, with `pool recover --accept-loss`.
+which is within the failure model. That case stops servers 3 and 4, then the rest, and later starts 3, 4 and the disk that server 0 had at that stop. Those are the
+disks of a sequential stop, bit for bit, but servers 0 to 2 have acknowledged writes since. No rule can start one and refuse the other, and a timeout only moves the limit.
+The operator decides, with `pool recover --accept-loss`, which loses nothing after a real sequential stop (`sequential_stop_starts_after_consent`).
 
 **Tests.** `sequential_stop_needs_last_server`, `sequential_stop_of_large_pool_needs_last_voter` and `one_old_disk_passes_as_clean_stop`.
 `sequential_stop_needs_two_of_last_voters` is expected to fail.
