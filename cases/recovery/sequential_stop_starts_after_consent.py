@@ -19,8 +19,8 @@ def check_behaviour(pool):
     servers.stop_servers()
     servers.start_servers(range(pool.server_count - 2))
     time.sleep(3)
-    lost = [servers.load_configuration(index)["listen"] for index in (3, 4)]
-    pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss", "--lost", *lost)
+    lost = ["--lost=" + servers.load_configuration(index)["listen"] for index in (3, 4)]
+    pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss", *lost)
     pool.run_command("wait", "--timeout", 60)
     assert_equal(pool.run_command("get", "run/array").stdout, "data", "the array")
     return "three of five servers serve"
