@@ -74,5 +74,5 @@ did not help at first. The wrong guess was that a spare is never shared, because
 A sparse copy would have left it without blocks. A start now replaces such a spare.
 
 The spare has 1.5 MiB beyond the segment that a restart needs. A refused overwrite frees 256 KiB of that; XFS took 128 KiB for one block. If space is short,
-`FALLOC_FL_UNSHARE_RANGE` is applied to the pool service's files, to a resumed head, and to a free segment, which is deleted if that fails. Doing so always would copy
+`FALLOC_FL_UNSHARE_RANGE` is applied to the pool service's files, to a resumed head, and to a free segment, which is deleted if that fails. A full XFS refuses that call even for blocks that are not shared, so `FIEMAP` selects them. Doing so always would copy
 whole segments. Pool files above about 1 MiB in total would still not fit. The test is `reflinked_full_disk_blocks_start`.

@@ -58,7 +58,7 @@ def read_periodically(array: epochstore.ByteArray, data_bytes: int, is_finished:
 
 
 def start_link_meter(router: Router, hosts: list[Host], link_mbit: int) -> Callable[[int, float], Record]:
-    """Return a function that compares the traffic since this call with the limit of `server_count` links in `seconds`."""
+    """Return a function that compares the traffic since this call with `server_count` full links for `seconds`."""
 
     def count_bytes() -> list[list[int]]:
         return [[router.count_link_bytes([host], direction) for host in hosts] for direction in ("sent", "received")]
