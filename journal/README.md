@@ -84,6 +84,7 @@ current ones.
 - [pool-leader-load](pool-leader-load.md): merging lookups along a tree, so that the leader does not hear from every server.
 - [partition-resumption](partition-resumption.md): where the time went after a partition, and a client that kept an old map.
 - [flapping-links](flapping-links.md): a server measures its own outages; a fault domain counts as one; substitution by writers.
+- [membership-state-machines](membership-state-machines.md): investigations and clock rounds that the simulator runs.
 - [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.
 - [pool-time](pool-time.md): one time for epochs and lifetimes that no single clock or client can move.
 - [pool-service-recovery](pool-service-recovery.md): recovering the pool service without a quorum.

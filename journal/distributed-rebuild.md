@@ -59,6 +59,21 @@ Under load, on 36 servers, as a share of the same pool's idle rate:
 After two exclusions, the stripes without redundancy took 2.0 and 4.0 s, against 9.5 s. An executor with such work defers other orders, and a
 deferral stops the sender's whole group for 0.5 s, which also relieves the sources.
 
+## Busy executors
+
+A leader knew only its own orders, and gave out most of them before any had ended. An executor now refuses a decoding while its unstarted fetches fill one window, and the leader
+avoids it for 50 ms. Critical orders count only each other.
+
+`bench/run rebuild --servers 40 --link-mbit 25 --mib-per-server 16 --loads idle`, in three alternating runs on three cores, with the dev profile:
+
+| | seconds | share of all links' limit | busiest receiver / mean | busiest sender / mean |
+|---|---|---|---|---|
+| by the leader's own orders | 5.1, 4.4, 4.9 | 52, 59, 53% | 1.74, 1.52, 1.77 | 1.33, 1.33, 1.32 |
+| **with refusals** | 3.8, 3.8, 4.0 | 68, 68, 66% | 1.28, 1.29, 1.28 | 1.29, 1.30, 1.34 |
+
+The aim of 80% is missed. The busiest sender, which placement determines, now bounds the share at about 77%, and the first 0.2 s are a wait for a load sample.
+Each stripe can omit only one of 17 sources. Choosing that one by its count of shared groups was not tried.
+
 ## Measurements on separate machines
 
 `bench/measure_rebuild.py --pool FILE --mib-per-server 96`, with one server per one-core virtual machine, and links limited to 100 Mbit/s.

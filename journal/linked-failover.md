@@ -51,7 +51,7 @@ A write that is acknowledged before any copy can only be safe if the failed repl
 The write now takes 0.3 s. The backfills still stall their hosts afterwards, as after one failure. A former leader that has not restarted cannot undo its last
 records, so a group that loses both survivors can need its restart, and says so.
 
-A seeded test crashes two replicas with records in flight, writes, and then cuts the power at a random time, with two servers lost. Its 500 seeds pass, and reach the replay.
+A seeded test crashes two replicas with records in flight, writes, and then cuts the power at a random time, with two servers lost. Its 500 seeds pass, and reach the replay. It fails if a returning replica removes its log, if the replay is not cut at the link, or if the witnesses start at the link.
 Scenario seeds 50,000 to 50,599 pass, with 85 links of two survivors, but none of them needs an origin. The model checks have no second witness.
 
 ## Measurements

@@ -19,6 +19,10 @@ With 999 servers, all 111 were then marked down about 1 s after the first report
 because the leader of the pool service needed over 20 s for the groups' failovers. Each server also spent [45 ms on spares](../../balanced-spares.md#cost-of-the-computation), which is fixed.
 In two runs after that, on a loaded host, the puts took 6.0 and 6.2 s. In the first, all servers together used 30 CPU seconds meanwhile, and the leader 0.5. With 270 on four cores of a host with a load average of 700, the puts took 15 s of the allowed 20 s.
 
+**Starved hosts.** With 32 shared cores at a load average of 30 to 40, the puts took 1.7 and 2.3 s. With all 999 servers of a dev build confined to three cores just before the fault, all puts failed, and no server was marked down in 47 s.
+Reports were sent, but the pool service answered no request in time, and the access leases expired. `pool format` also times out there. The likely cause is that the leader gets the same thousandth of
+those cores as every other server. Nothing was changed for that, and the threshold between the two was not measured.
+
 Tests: `silent_rack_fails_checkpoint`, and `all_servers_of_a_silent_rack_are_confirmed_at_once`.
 
 ## Finding the pool
