@@ -65,7 +65,9 @@ int main(int argc, char **argv) {
     } else {
         check_status(status);
         check_status(epochstore_get_step(checkpoint, &step));
-        check_status(epochstore_get(checkpoint, "temperature", &interior, EPOCHSTORE_FLOAT64, t, buffer_bytes));
+        check_status(epochstore_mpi_begin_gets(MPI_COMM_WORLD, checkpoint));
+        status = epochstore_start_get(checkpoint, "temperature", &interior, EPOCHSTORE_FLOAT64, t, buffer_bytes);
+        check_status(epochstore_mpi_wait_for_gets(MPI_COMM_WORLD, checkpoint, status));
         check_status(epochstore_mpi_close(MPI_COMM_WORLD, checkpoint));
         checkpoint = 0;
         if (rank == 0) printf("restarted from step %" PRId64 "\n", step);

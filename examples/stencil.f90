@@ -13,7 +13,7 @@ program stencil
   real(real64), parameter :: diffusivity = 0.125_real64
 
   ! This rank's planes first_z to first_z + plane_count - 1, with one halo cell on every side.
-  real(real64), allocatable :: t(:, :, :)
+  real(real64), allocatable, target :: t(:, :, :)
   integer :: rank, rank_count, first_z, plane_count
   integer(int64) :: step, last_step, checkpoint_interval
   ! `pending` is the checkpoint whose commit runs in the background, or 0.
@@ -74,7 +74,10 @@ contains
       error stop epochstore_get_error_message()
     else
       call epochstore_get_step(checkpoint, step)
-      call epochstore_get(checkpoint, 'temperature', t(1:nx, 1:ny, 1:plane_count), start=[1, 1, first_z])
+      call epochstore_mpi_begin_gets(comm, checkpoint)
+      call epochstore_start_get(checkpoint, 'temperature', t, start=[1, 1, first_z], count=[nx, ny, plane_count], &
+                                memory_start=[2, 2, 2])
+      call epochstore_mpi_wait_for_gets(comm, checkpoint)
       call epochstore_mpi_close(comm, checkpoint)
       if (rank == 0) print '(a,i0)', 'restarted from step ', step
     end if

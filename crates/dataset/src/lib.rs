@@ -66,7 +66,7 @@ pub use difference::{Difference, DifferenceKind, ElementDifference};
 pub use epochstore_protocol::Compression;
 pub use format::WriterProcess;
 pub use geometry::{BoxList, Decomposition, Hyperslab, MemoryLayout};
-pub use read::PendingGet;
+pub use read::{ExchangeOutput, GetExchange, PendingGet};
 pub use reader::{CheckpointReader, ReaderHandle};
 pub use run::{CheckpointInfo, CheckpointSelector, Run};
 pub use timeline::{Timeline, WriterTimeline};

@@ -413,6 +413,40 @@ module epochstore_bindings
       integer(c_int64_t), value :: checkpoint
     end function
 
+    integer(c_int) function c_defer_gets(checkpoint) bind(c, name='epochstore_defer_gets')
+      import
+      integer(c_int64_t), value :: checkpoint
+    end function
+
+    integer(c_int) function c_begin_exchange(checkpoint, rank, rank_count) bind(c, name='epochstore_begin_exchange')
+      import
+      integer(c_int64_t), value :: checkpoint
+      integer(c_int), value :: rank, rank_count
+    end function
+
+    integer(c_int) function c_take_message(checkpoint, timeout_seconds, message, is_finished) &
+        bind(c, name='epochstore_take_message')
+      import
+      integer(c_int64_t), value :: checkpoint
+      real(c_double), value :: timeout_seconds
+      type(c_ptr), value :: message
+      integer(c_int), intent(out) :: is_finished
+    end function
+
+    integer(c_int) function c_receive_message(checkpoint, sender, bytes, length) bind(c, name='epochstore_receive_message')
+      import
+      integer(c_int64_t), value :: checkpoint
+      integer(c_int), value :: sender
+      type(c_ptr), value :: bytes
+      integer(c_size_t), value :: length
+    end function
+
+    integer(c_int) function c_advance_exchange(checkpoint, is_last) bind(c, name='epochstore_advance_exchange')
+      import
+      integer(c_int64_t), value :: checkpoint
+      integer(c_int), intent(out) :: is_last
+    end function
+
     integer(c_int) function c_get_strings(checkpoint, name, selection, texts) bind(c, name='epochstore_get_strings')
       import
       integer(c_int64_t), value :: checkpoint

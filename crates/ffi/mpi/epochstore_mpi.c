@@ -1,10 +1,16 @@
 // Collective checkpoint calls for MPI programs: see epochstore_mpi.h.
 
+#ifndef _POSIX_C_SOURCE
+#define _POSIX_C_SOURCE 200809L
+#endif
+
 #include "epochstore_mpi.h"
 
 #include <inttypes.h>
 #include <limits.h>
 #include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
 
 enum { ROOT_RANK = 0, MESSAGE_BYTES_MAX = 2048, FAILURE_CHECK_INTERVAL_SECONDS = 1 };
 
@@ -171,6 +177,147 @@ int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint,
     return result.status == EPOCHSTORE_OK ? EPOCHSTORE_OK : epochstore_set_error(result.status, result.message);
 }
 
+int epochstore_mpi_begin_gets(MPI_Comm comm, epochstore_handle checkpoint) {
+    (void)comm;
+    return epochstore_defer_gets(checkpoint);
+}
+
+// A rank takes no further message while this many, or this many bytes, have not been received.
+enum { SEND_COUNT_MAX = 64, SEND_BYTES_MAX = 16 << 20 };
+// A rank without work sleeps, because its background thread may share its core. The interval doubles up to the second value.
+static const double POLL_SECONDS_MIN = 25e-6, POLL_SECONDS_MAX = 4e-3;
+
+// One rank's state in the exchange of collective gets.
+typedef struct {
+    MPI_Comm comm;
+    epochstore_handle checkpoint;
+    // The first failure of this rank. It then sends nothing more, and discards what it receives.
+    int status;
+    int send_count;
+    size_t send_bytes;
+    MPI_Request requests[SEND_COUNT_MAX];
+    epochstore_message messages[SEND_COUNT_MAX];
+    char *buffer;
+    int buffer_bytes;
+} exchange_state;
+
+// Records the failure of an MPI call, and returns whether it succeeded.
+static int record_mpi_status(exchange_state *state, int mpi_status) {
+    if (state->status == EPOCHSTORE_OK) state->status = check_mpi(mpi_status);
+    return mpi_status == MPI_SUCCESS;
+}
+
+// Receives the messages that have arrived, and returns their count.
+static int receive_messages(exchange_state *state) {
+    for (int count = 0;; count++) {
+        int has_message = 0, length = 0;
+        MPI_Status envelope;
+        record_mpi_status(state, MPI_Iprobe(MPI_ANY_SOURCE, 0, state->comm, &has_message, &envelope));
+        if (!has_message || count == SEND_COUNT_MAX) return count;
+        MPI_Get_count(&envelope, MPI_BYTE, &length);
+        if (length > state->buffer_bytes) {
+            free(state->buffer);
+            state->buffer = (char *)malloc(length);
+            state->buffer_bytes = state->buffer ? length : 0;
+        }
+        // Without memory, the truncated receive fails this rank and still completes the send.
+        int sender = envelope.MPI_SOURCE;
+        record_mpi_status(state, MPI_Recv(state->buffer, state->buffer_bytes, MPI_BYTE, sender, 0, state->comm, &envelope));
+        if (state->status == EPOCHSTORE_OK) {
+            state->status = epochstore_receive_message(state->checkpoint, sender, state->buffer, length);
+        }
+    }
+}
+
+// Frees the messages that have been received, and returns their count.
+static int complete_sends(exchange_state *state) {
+    int old_count = state->send_count;
+    for (int index = old_count - 1; index >= 0; index--) {
+        int is_done = 0;
+        if (record_mpi_status(state, MPI_Test(&state->requests[index], &is_done, MPI_STATUS_IGNORE)) && !is_done) continue;
+        state->send_bytes -= state->messages[index].length;
+        epochstore_free_message(&state->messages[index]);
+        state->send_count--;
+        state->requests[index] = state->requests[state->send_count];
+        state->messages[index] = state->messages[state->send_count];
+    }
+    return old_count - state->send_count;
+}
+
+// Starts the send of a message that is ready within `timeout_seconds`, and returns whether there was one.
+static int send_message(exchange_state *state, double timeout_seconds, int *is_finished) {
+    epochstore_message *message = &state->messages[state->send_count];
+    state->status = epochstore_take_message(state->checkpoint, timeout_seconds, message, is_finished);
+    if (!message->bytes) return 0;
+    int length = message->length > INT_MAX ? -1 : (int)message->length;
+    MPI_Request *request = &state->requests[state->send_count];
+    if (record_mpi_status(state, MPI_Issend(message->bytes, length, MPI_BYTE, message->rank, 0, state->comm, request))) {
+        state->send_count++;
+        state->send_bytes += message->length;
+    } else {
+        epochstore_free_message(message);
+    }
+    return 1;
+}
+
+// Returns when all ranks' messages of one phase have been received. A rank enters the barrier once its own have been.
+static void run_exchange_phase(exchange_state *state) {
+    MPI_Request barrier = MPI_REQUEST_NULL;
+    double poll_seconds = 0;
+    for (int is_finished = 0, is_done = 0; !is_done;) {
+        int event_count = receive_messages(state) + complete_sends(state);
+        double timeout_seconds = event_count ? 0 : poll_seconds;
+        is_finished |= state->status != EPOCHSTORE_OK;
+        if (!is_finished && state->send_count < SEND_COUNT_MAX && state->send_bytes < SEND_BYTES_MAX) {
+            event_count += send_message(state, timeout_seconds, &is_finished);
+        } else if (barrier == MPI_REQUEST_NULL && is_finished && state->send_count == 0) {
+            is_done = !record_mpi_status(state, MPI_Ibarrier(state->comm, &barrier));
+            event_count++;
+        } else {
+            if (barrier != MPI_REQUEST_NULL && !record_mpi_status(state, MPI_Test(&barrier, &is_done, MPI_STATUS_IGNORE))) return;
+            struct timespec interval = {0, (long)(timeout_seconds * 1e9)};
+            if (!is_done && timeout_seconds > 0) nanosleep(&interval, NULL);
+        }
+        poll_seconds = event_count ? 0 : 2 * poll_seconds + POLL_SECONDS_MIN;
+        if (poll_seconds > POLL_SECONDS_MAX) poll_seconds = POLL_SECONDS_MAX;
+    }
+}
+
+// Runs the exchange of the deferred gets, and returns the same status on all ranks.
+static int exchange_gets(MPI_Comm comm, epochstore_handle checkpoint, int status) {
+    exchange_state state = {.checkpoint = checkpoint, .status = status};
+    // The application's messages cannot match those of a duplicate.
+    int rank_count = 0, mpi_status = MPI_Comm_dup(comm, &state.comm);
+    if (mpi_status != MPI_SUCCESS) return check_mpi(mpi_status);
+    record_mpi_status(&state, MPI_Comm_set_errhandler(state.comm, MPI_ERRORS_RETURN));
+    record_mpi_status(&state, MPI_Comm_size(comm, &rank_count));
+    if (state.status == EPOCHSTORE_OK) state.status = epochstore_begin_exchange(checkpoint, get_rank(comm), rank_count);
+    for (int is_last = 0; !is_last;) {
+        run_exchange_phase(&state);
+        // A failure comes first, because it leaves the other ranks without some messages. The reduction also keeps the
+        // next phase's messages from a rank that is still in this one.
+        state.status = epochstore_mpi_share_status(comm, state.status);
+        if (state.status == EPOCHSTORE_OK) {
+            state.status = epochstore_mpi_share_status(comm, epochstore_advance_exchange(checkpoint, &is_last));
+        }
+        is_last |= state.status != EPOCHSTORE_OK;
+    }
+    free(state.buffer);
+    MPI_Comm_free(&state.comm);
+    return state.status;
+}
+
+int epochstore_mpi_wait_for_gets(MPI_Comm comm, epochstore_handle checkpoint, int status) {
+    status = exchange_gets(comm, checkpoint, status);
+    if (status == EPOCHSTORE_OK) return epochstore_mpi_share_status(comm, epochstore_wait_for_gets(checkpoint));
+    char message[MESSAGE_BYTES_MAX];
+    snprintf(message, sizeof message, "%s", epochstore_get_error_message());
+    // An unfinished exchange drops the gets that are still deferred. The wait releases the buffers of all.
+    epochstore_begin_exchange(checkpoint, 0, 1);
+    epochstore_wait_for_gets(checkpoint);
+    return epochstore_set_error(status, message);
+}
+
 int epochstore_mpi_close(MPI_Comm comm, epochstore_handle checkpoint) {
     int is_root = get_rank(comm) == ROOT_RANK;
     int status = epochstore_mpi_share_status(comm, is_root ? EPOCHSTORE_OK : epochstore_close(checkpoint));
@@ -208,6 +355,14 @@ int epochstore_mpi_fortran_commit(int comm, epochstore_handle checkpoint, int st
 int epochstore_mpi_fortran_open_checkpoint(int comm, epochstore_handle run, const epochstore_selector *selector,
                                            epochstore_handle *checkpoint) {
     return epochstore_mpi_open_checkpoint(MPI_Comm_f2c(comm), run, selector, checkpoint);
+}
+
+int epochstore_mpi_fortran_begin_gets(int comm, epochstore_handle checkpoint) {
+    return epochstore_mpi_begin_gets(MPI_Comm_f2c(comm), checkpoint);
+}
+
+int epochstore_mpi_fortran_wait_for_gets(int comm, epochstore_handle checkpoint, int status) {
+    return epochstore_mpi_wait_for_gets(MPI_Comm_f2c(comm), checkpoint, status);
 }
 
 int epochstore_mpi_fortran_close(int comm, epochstore_handle checkpoint) {

@@ -8,7 +8,7 @@ module epochstore_mpi
   implicit none
   private
   public :: epochstore_mpi_share_status, epochstore_mpi_begin_checkpoint, epochstore_mpi_commit
-  public :: epochstore_mpi_open_checkpoint, epochstore_mpi_close
+  public :: epochstore_mpi_open_checkpoint, epochstore_mpi_begin_gets, epochstore_mpi_wait_for_gets, epochstore_mpi_close
   public :: epochstore_mpi_start_commit, epochstore_mpi_test_commit, epochstore_mpi_wait_for_commit
 
   interface
@@ -60,6 +60,18 @@ module epochstore_mpi
       integer(c_int64_t), value :: run
       type(selector_t), intent(in) :: selector
       integer(c_int64_t), intent(out) :: checkpoint
+    end function
+
+    integer(c_int) function c_begin_gets(comm, checkpoint) bind(c, name='epochstore_mpi_fortran_begin_gets')
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), value :: checkpoint
+    end function
+
+    integer(c_int) function c_wait_for_gets(comm, checkpoint, status) bind(c, name='epochstore_mpi_fortran_wait_for_gets')
+      import
+      integer(c_int), value :: comm, status
+      integer(c_int64_t), value :: checkpoint
     end function
 
     integer(c_int) function c_close(comm, checkpoint) bind(c, name='epochstore_mpi_fortran_close')
@@ -151,6 +163,25 @@ contains
     class(*), intent(in), optional :: step, id
     integer, intent(out), optional :: status
     call report_status(c_open_checkpoint(convert_comm(comm), run, make_selector(step, id), checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_mpi_begin_gets(comm, checkpoint, status)
+    class(*), intent(in) :: comm
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_begin_gets(convert_comm(comm), checkpoint), status)
+  end subroutine
+
+  ! `get_status` is the result of this rank's starts: any error fails all ranks.
+  subroutine epochstore_mpi_wait_for_gets(comm, checkpoint, get_status, status)
+    class(*), intent(in) :: comm
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(in), optional :: get_status
+    integer, intent(out), optional :: status
+    integer(c_int) :: code
+    code = EPOCHSTORE_OK
+    if (present(get_status)) code = int(get_status, c_int)
+    call report_status(c_wait_for_gets(convert_comm(comm), checkpoint, code), status)
   end subroutine
 
   subroutine epochstore_mpi_close(comm, checkpoint, status)

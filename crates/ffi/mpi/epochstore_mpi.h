@@ -48,6 +48,15 @@ int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint,
 int epochstore_mpi_open_checkpoint(MPI_Comm comm, epochstore_handle run, const epochstore_selector *selector,
                                    epochstore_handle *checkpoint);
 
+// Begins collective gets: the gets that this rank now starts, with epochstore_start_get() or
+// epochstore_start_get_decomposed(), run in epochstore_mpi_wait_for_gets(). It sends no MPI message, so it returns only
+// this rank's invalid arguments.
+int epochstore_mpi_begin_gets(MPI_Comm comm, epochstore_handle checkpoint);
+
+// Like epochstore_wait_for_gets(), but one rank fetches and decodes each stored piece, and sends its parts to the others.
+// Ranks may have started different gets, or none. `status` is the result of this rank's starts: any error fails all ranks.
+int epochstore_mpi_wait_for_gets(MPI_Comm comm, epochstore_handle checkpoint, int status);
+
 // Closes a checkpoint once all ranks have finished with it, since rank 0's handle keeps it from retention.
 int epochstore_mpi_close(MPI_Comm comm, epochstore_handle checkpoint);
 

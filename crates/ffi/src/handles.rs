@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use epochstore_client::Blocking;
-use epochstore_dataset::{CheckpointReader, CheckpointWriter, Decomposition, Run, VariableReader, set_exit_hook};
+use epochstore_dataset::{
+    CheckpointReader, CheckpointWriter, Decomposition, GetExchange, Run, VariableReader, set_exit_hook,
+};
 use epochstore_files::{File, FileSystem};
 use parking_lot::{Mutex, RwLock};
 
@@ -36,13 +38,20 @@ pub(crate) struct Reader {
     pub(crate) checkpoint: Blocking<CheckpointReader>,
     pub(crate) variable_list: CachedList<Variable>,
     pub(crate) attribute_list: CachedList<Attribute>,
+    pub(crate) exchange: Mutex<Option<GetExchange>>,
     variables: Mutex<HashMap<String, VariableReader>>,
 }
 
 impl Reader {
     pub(crate) fn new(checkpoint: Blocking<CheckpointReader>) -> Arc<Self> {
-        let (variable_list, attribute_list, variables) = Default::default();
-        Arc::new(Self { checkpoint, variable_list, attribute_list, variables })
+        let (variable_list, attribute_list, exchange, variables) = Default::default();
+        Arc::new(Self { checkpoint, variable_list, attribute_list, exchange, variables })
+    }
+
+    /// Returns when every started get has released its buffer. An unfinished exchange fails.
+    pub(crate) fn wait_for_gets(&self) -> Result<()> {
+        *self.exchange.lock() = None;
+        Ok(self.checkpoint.block_on(self.checkpoint.wait_for_gets())?)
     }
 
     pub(crate) fn open_variable(&self, name: &str) -> Result<VariableReader> {
@@ -132,10 +141,11 @@ pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
         match access_table(handle, || TABLE.write().remove(&handle))? {
             Entry::Run(run) => run.block_on(run.wait_for_commits())?,
             Entry::Writer(writer) => writer.block_on(writer.close_permanently())?,
-            Entry::Reader(reader) => reader.checkpoint.block_on(async {
-                reader.checkpoint.close().await;
-                reader.checkpoint.wait_for_gets().await
-            })?,
+            Entry::Reader(reader) => {
+                let result = reader.wait_for_gets();
+                reader.checkpoint.block_on(reader.checkpoint.close());
+                result?;
+            }
             Entry::File(file) => sync_file(&file)?,
             Entry::Decomposition(_) | Entry::FileSystem(_) => {}
         }

@@ -27,6 +27,8 @@ pub mod selection;
 
 pub mod transfer;
 
+pub mod exchange;
+
 pub mod attributes;
 
 /// cbindgen:ignore

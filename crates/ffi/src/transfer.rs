@@ -252,10 +252,7 @@ pub unsafe extern "C" fn epochstore_start_get_decomposed(
 /// undefined, and every later start, wait and close of the handle returns that failure. Blocking gets still work.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_wait_for_gets(checkpoint: Handle) -> c_int {
-    run_call(|| {
-        let reader = get_reader(checkpoint)?;
-        Ok(reader.checkpoint.block_on(reader.checkpoint.wait_for_gets())?)
-    })
+    run_call(|| get_reader(checkpoint)?.wait_for_gets())
 }
 
 /// Reads texts in row-major order. `*texts` gets one pointer per selected element, followed by NULL. Release the

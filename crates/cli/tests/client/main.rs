@@ -8,6 +8,7 @@ pub mod common;
 mod compression;
 mod credentials;
 mod deferred_index;
+mod exchange;
 mod model;
 mod quorum_loss;
 mod read_ahead;

@@ -179,6 +179,38 @@ impl Transfer {
         self.delivered_count
     }
 
+    /// Returns whether the piece and the target are both hyperslabs.
+    pub(crate) fn is_slab(&self) -> bool {
+        matches!(self.kind, TransferKind::Slab { .. })
+    }
+
+    /// Calls `visit(offset, length)` for bytes that this transfer sets in a buffer, among them all that `other` sets too.
+    /// Both have one target, with the shape and the layout of [`Self::deliver`].
+    pub(crate) fn visit_overlap(
+        &self,
+        other: &Self,
+        buffer_shape: &[u64],
+        strides: &Strides,
+        mut visit: impl FnMut(usize, usize),
+    ) {
+        match (&self.kind, &other.kind) {
+            (TransferKind::Slab { destination, .. }, TransferKind::Slab { destination: other, .. }) => {
+                if let Some((common, _)) = intersect_slabs(destination, other) {
+                    select_strides(&select_strides(strides, destination), &common).visit_runs(&common.count, visit);
+                }
+            }
+            (TransferKind::Slab { destination, .. }, _) => {
+                select_strides(strides, destination).visit_runs(&destination.count, visit);
+            }
+            (TransferKind::Runs { copies, .. }, _) => {
+                for copy in copies {
+                    let row = ElementRun { start: copy.position, ..*copy }.convert_to_box(buffer_shape);
+                    strides.move_to(&row.start).visit_runs(&row.count, &mut visit);
+                }
+            }
+        }
+    }
+
     pub(crate) fn get_memory_bytes(&self) -> usize {
         let run_count = match &self.kind {
             TransferKind::Slab { .. } => 0,

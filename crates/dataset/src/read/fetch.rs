@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochstore_client::{Coordinates, Result};
-use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
+use epochstore_protocol::{StridedSpan, Threshold, count_span_bytes, define_threshold};
 use futures::future::{BoxFuture, RemoteHandle};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::blocks::gather_logical_spans;
 use super::buffer_limit::BufferLimit;
 use super::plan::{Planner, ReadPlan, Step};
+use super::table::LoadedTable;
 use crate::geometry::{ByteCursor, PartQueue, Strides};
 
 /// Steps are fetched in batches of up to this size.
@@ -129,34 +130,39 @@ pub(super) async fn fetch_batch(steps: Vec<Step>) -> Result<(Vec<Step>, Vec<Step
     Ok((steps, data))
 }
 
-/// Returns the bytes of each step. Steps that follow each other in a stream share their requests.
+/// Returns the bytes of each step.
 pub(super) async fn fetch_steps(steps: &[&Step]) -> Result<Vec<StepData>> {
-    let mut indexes = Vec::from_iter(0..steps.len());
-    indexes.sort_by_key(|&index| (steps[index].table.id, steps[index].address));
-    // Each gather has the indexes of its steps, and their ascending spans.
-    let (mut gathers, mut spans) = (Vec::<(Vec<usize>, Vec<StridedSpan>)>::new(), Vec::new());
-    for index in indexes {
-        let step = steps[index];
+    let reads = steps.iter().map(|step| {
+        let mut spans = Vec::new();
         step.transfer.append_spans(step.address, &mut spans);
+        (&*step.table, spans)
+    });
+    fetch_spans(reads.collect()).await
+}
+
+/// Returns the bytes of each list of ascending spans. Lists that follow each other in a stream share their requests.
+pub(super) async fn fetch_spans(reads: Vec<(&LoadedTable, Vec<StridedSpan>)>) -> Result<Vec<StepData>> {
+    let (mut data, mut reads) = (vec![StepData::new(); reads.len()], Vec::from_iter(reads.into_iter().enumerate()));
+    reads.sort_by_key(|(_, (table, spans))| (table.id, spans[0].start));
+    // Each gather has the index and the size of each of its reads.
+    let mut gathers = Vec::<(&LoadedTable, Vec<StridedSpan>, SmallVec<[(usize, u64); 1]>)>::new();
+    for (index, (table, spans)) in reads {
+        let member = (index, count_span_bytes(&spans));
         match gathers.last_mut() {
-            Some((members, earlier))
-                if steps[members[0]].table.id == step.table.id
-                    && earlier[earlier.len() - 1].get_end() <= spans[0].start =>
+            Some((last, earlier, members))
+                if last.id == table.id && earlier[earlier.len() - 1].get_end() <= spans[0].start =>
             {
-                members.push(index);
-                spans.drain(..).for_each(|span| span.append_to(earlier));
+                members.push(member);
+                spans.into_iter().for_each(|span| span.append_to(earlier));
             }
-            _ => gathers.push((vec![index], std::mem::take(&mut spans))),
+            _ => gathers.push((table, spans, [member].into())),
         }
     }
-    let reads = gathers.iter().map(|(members, spans)| (&*steps[members[0]].table, &spans[..]));
-    let results = gather_logical_spans(&Vec::from_iter(reads)).await?;
-    let mut data = vec![StepData::new(); steps.len()];
-    for ((members, _), parts) in gathers.iter().zip(results) {
+    let results =
+        gather_logical_spans(&Vec::from_iter(gathers.iter().map(|(table, spans, _)| (*table, &spans[..])))).await?;
+    for ((.., members), parts) in gathers.iter().zip(results) {
         let mut parts = PartQueue::new(parts);
-        for &index in members {
-            data[index] = parts.take_parts(steps[index].transfer.get_fetched_bytes() as usize);
-        }
+        members.iter().for_each(|&(index, byte_count)| data[index] = parts.take_parts(byte_count as usize));
     }
     Ok(data)
 }

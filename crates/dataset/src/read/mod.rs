@@ -14,6 +14,7 @@
 //! | `buffer_limit` | how many bytes may be requested and not yet delivered |
 //! | `ahead` | predicts the next gets, and starts their fetches |
 //! | `queue` | non-blocking gets |
+//! | `exchange` | collective gets |
 //! | `array` | gets of incremental variables, and of checkpoints that store each variable as an array |
 
 mod ahead;
@@ -23,6 +24,7 @@ mod buffer_limit;
 mod cache;
 mod deferred;
 mod directory;
+mod exchange;
 mod fetch;
 mod index;
 mod plan;
@@ -35,6 +37,7 @@ pub(crate) use array::ArrayReader;
 pub(crate) use cache::run_loads;
 pub(crate) use deferred::remove_deferred_index;
 pub(crate) use directory::DirectoryReader;
+pub use exchange::{ExchangeOutput, GetExchange};
 pub(crate) use fetch::Destination;
 pub(crate) use index::CheckpointIndex;
 pub(crate) use queue::GetQueue;

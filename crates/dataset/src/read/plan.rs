@@ -86,18 +86,23 @@ impl Planner {
         Self { id, index, decomposition, plan_count: 0.into(), target_list: OnceLock::new() }
     }
 
+    /// Returns the first steps, whose units it has looked up if there are many.
     pub(super) async fn plan_read(&self, variable: u32) -> Result<ReadPlan> {
+        let (cursor, element_bytes) = (self.start_plan(variable).await?, self.get_element_bytes(variable));
+        let ranges = (cursor.pieces.as_slice().iter())
+            .map(|(piece, _)| piece.table.get_first_read(piece.address, piece.get_element_count() * element_bytes));
+        StreamReader::look_up_ranges(ranges.collect()).await?;
+        self.continue_plan(cursor)
+    }
+
+    /// Finds the pieces of `variable` that the decomposition needs.
+    pub(super) async fn start_plan(&self, variable: u32) -> Result<PlanCursor> {
         self.plan_count.fetch_add(1, Ordering::Relaxed);
         let pieces = match self.index.find_replica(variable) {
             Some(piece) => vec![(piece.clone(), None)],
             None => self.list_visible_pieces(&self.index.tables, &self.find_sources(variable).await?, variable).await?,
         };
-        let element_bytes = self.get_element_bytes(variable);
-        let ranges = pieces
-            .iter()
-            .map(|(piece, _)| piece.table.get_first_read(piece.address, piece.get_element_count() * element_bytes));
-        StreamReader::look_up_ranges(ranges.collect()).await?;
-        self.continue_plan(PlanCursor { variable, pieces: pieces.into_iter(), delivered_count: 0 })
+        Ok(PlanCursor { variable, pieces: pieces.into_iter(), delivered_count: 0 })
     }
 
     /// Returns the next steps of a plan. Only the first plan's `needs_fill` has a meaning.

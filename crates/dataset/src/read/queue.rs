@@ -34,11 +34,15 @@ struct QueueState {
     unplanned: VecDeque<QueuedGet>,
     started_count: u64,
     has_worker: bool,
+    /// Present while started gets wait for an exchange.
+    deferred: Option<Vec<QueuedGet>>,
+    /// Set from the beginning of an exchange until it has succeeded.
+    is_exchange_incomplete: bool,
 }
 
-struct QueuedGet {
-    variable: VariableReader,
-    request: PreparedGet,
+pub(super) struct QueuedGet {
+    pub(super) variable: VariableReader,
+    pub(super) request: PreparedGet,
     output: Box<dyn Output>,
 }
 
@@ -66,6 +70,7 @@ pub struct PendingGet<B> {
 impl<B> PendingGet<B> {
     /// Returns the filled buffer, or the first failure of the checkpoint's non-blocking gets.
     pub async fn wait_for_buffer(self) -> Result<B> {
+        self.queue.start_deferred_gets();
         match self.buffer.await {
             Ok(buffer) => Ok(buffer),
             Err(_) => Err(self.queue.wait_for_gets().await.expect_err("only a failure drops a get")),
@@ -83,29 +88,76 @@ impl GetQueue {
     ) -> Result<PendingGet<B>> {
         let (sender, receiver) = oneshot::channel();
         let (output, mut state) = (Box::new((buffer, sender)), self.state.lock());
-        self.progress.borrow().1.clone().map_or(Ok(()), Err)?;
-        if let Some(request) = request {
-            if !state.has_worker {
-                let session = variable.checkpoint.container.get_pool().get_session();
-                let limit = match &variable.storage {
-                    Storage::Streams(checkpoint, _) => checkpoint.limit.clone(),
-                    Storage::Array(_) => Arc::new(BufferLimit::new(session.get_read_buffer_bytes() as u64)),
-                };
-                session.get_runtime().spawn(self.clone().run_worker(limit));
-            }
-            state.unplanned.push_back(QueuedGet { variable: variable.clone(), request, output });
-            (state.started_count, state.has_worker) = (state.started_count + 1, true);
-        } else {
-            output.return_buffer();
+        self.check_failure(&state)?;
+        match request.map(|request| (variable.clone(), request)) {
+            Some((variable, request)) => match &mut state.deferred {
+                Some(deferred) => deferred.push(QueuedGet { variable, request, output }),
+                None => self.enqueue_get(&mut state, QueuedGet { variable, request, output }),
+            },
+            None => output.return_buffer(),
         }
         Ok(PendingGet { buffer: receiver, queue: self.clone() })
     }
 
-    /// Returns when the gets that were started before this call have released their buffers, also after a failure.
-    pub(crate) async fn wait_for_gets(&self) -> Result<()> {
+    /// Returns when the gets that were started before this call have released their buffers, also after a failure. An
+    /// exchange has its gets until it is dropped.
+    pub(crate) async fn wait_for_gets(self: &Arc<Self>) -> Result<()> {
+        self.start_deferred_gets();
         let (started_count, mut progress) = (self.state.lock().started_count, self.progress.subscribe());
         let ended = progress.wait_for(|(finished_count, error)| *finished_count >= started_count || error.is_some());
-        ended.await.expect("the queue owns the sender").1.clone().map_or(Ok(()), Err)
+        drop(ended.await.expect("the queue owns the sender"));
+        self.check_failure(&self.state.lock())
+    }
+
+    pub(crate) fn defer_gets(&self) {
+        self.state.lock().deferred.get_or_insert_default();
+    }
+
+    /// Returns the deferred gets. The queue counts as failed until [`Self::end_exchange`].
+    pub(super) fn begin_exchange(&self) -> Result<Vec<QueuedGet>> {
+        let mut state = self.state.lock();
+        self.check_failure(&state)?;
+        state.is_exchange_incomplete = true;
+        Ok(state.deferred.take().unwrap_or_default())
+    }
+
+    pub(super) fn end_exchange(&self) {
+        self.state.lock().is_exchange_incomplete = false;
+    }
+
+    pub(super) fn start_independent_get(self: &Arc<Self>, get: QueuedGet) {
+        self.enqueue_get(&mut self.state.lock(), get);
+    }
+
+    fn start_deferred_gets(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.deferred.take().into_iter().flatten().for_each(|get| self.enqueue_get(&mut state, get));
+    }
+
+    /// Drops `get` if the worker has failed.
+    fn enqueue_get(self: &Arc<Self>, state: &mut QueueState, get: QueuedGet) {
+        if self.progress.borrow().1.is_some() {
+            return;
+        }
+        if !state.has_worker {
+            let session = get.variable.checkpoint.container.get_pool().get_session();
+            let limit = match &get.variable.storage {
+                Storage::Streams(checkpoint, _) => checkpoint.limit.clone(),
+                Storage::Array(_) => Arc::new(BufferLimit::new(session.get_read_buffer_bytes() as u64)),
+            };
+            session.get_runtime().spawn(self.clone().run_worker(limit));
+        }
+        state.unplanned.push_back(get);
+        (state.started_count, state.has_worker) = (state.started_count + 1, true);
+    }
+
+    fn check_failure(&self, state: &QueueState) -> Result<()> {
+        self.progress.borrow().1.clone().map_or(Ok(()), Err)?;
+        if state.is_exchange_incomplete {
+            let message = "the collective gets of this checkpoint handle have not completed; open the checkpoint again";
+            return Err(Error::Io(message.into()));
+        }
+        Ok(())
     }
 
     async fn run_worker(self: Arc<Self>, limit: Arc<BufferLimit>) {
@@ -122,8 +174,12 @@ impl GetQueue {
 }
 
 impl QueuedGet {
-    fn get_destination(&mut self) -> Destination<'_> {
+    pub(super) fn get_destination(&mut self) -> Destination<'_> {
         self.variable.build_destination(&self.request, self.output.get_bytes())
+    }
+
+    pub(super) fn return_buffer(self) {
+        self.output.return_buffer();
     }
 }
 
@@ -206,7 +262,7 @@ impl Worker {
             get.get_destination().deliver_steps(&steps[..count], &data[..count]);
             (steps, data, *remaining_count) = (&steps[count..], &data[count..], *remaining_count - count);
             let Some((get, _)) = self.planned.pop_front_if(|(_, remaining_count)| *remaining_count == 0) else { break };
-            get.output.return_buffer();
+            get.return_buffer();
             queue.progress.send_modify(|progress| progress.0 += 1);
         }
     }

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use super::selections::{Access, BufferLayout, generate_access, generate_partition, prepare_decomposition, select_all};
 use super::variables::{ElementKey, UNWRITTEN, Variable};
+use crate::exchange::run_exchange;
 
 /// Upper bound of the ranks of a restart that are run.
 const READER_COUNT_MAX: usize = 6;
@@ -45,6 +46,8 @@ pub async fn verify_checkpoint(
         analyst_gets.push((variable, &keys[..], Access::Slab(select_all(shape))));
         analyst_gets.extend((0..4).map(|_| (variable, &keys[..], generate_access(random, shape, allows_boxes))));
     }
+    let all_gets = Vec::from_iter(rank_gets.iter().chain([&analyst_gets]));
+    verify_collective_gets(&mut random.clone(), pools, checkpoint, &all_gets).await.context("collective gets")?;
     let mut readers = Vec::new();
     for (gets, pool) in rank_gets.into_iter().zip(pools.iter().cycle()) {
         let attached = CheckpointReader::attach(pool, checkpoint.export_handle())?;
@@ -52,6 +55,35 @@ pub async fn verify_checkpoint(
     }
     readers.push(run_reader(StdRng::from_rng(random), checkpoint.clone(), analyst_gets));
     try_join_all(readers).await.map(drop)
+}
+
+/// Runs the gets of all ranks in one exchange. A further rank has no get.
+async fn verify_collective_gets(
+    random: &mut StdRng,
+    pools: &[Pool],
+    checkpoint: &CheckpointReader,
+    rank_gets: &[&Vec<PlannedGet<'_>>],
+) -> Result<()> {
+    let (mut ranks, mut started_gets) = (Vec::new(), Vec::new());
+    for (gets, pool) in rank_gets.iter().zip(pools.iter().cycle()) {
+        let attached = CheckpointReader::attach(pool, checkpoint.export_handle())?;
+        attached.defer_gets();
+        for (variable, contents, access) in gets.iter().filter(|(variable, ..)| !variable.is_string()) {
+            let describe_get = move || format!("{variable:?}, {:.300}", format!("{access:?}"));
+            let flat_indexes = access.list_flat_indexes(&variable.definition.shape);
+            let keys = Vec::from_iter(flat_indexes.into_iter().map(|index| contents[index]));
+            let reader = attached.open_variable(&variable.name).await?;
+            let started = run_get(random, &reader, variable, access, &keys, false).await.with_context(describe_get)?;
+            started_gets.extend(started.map(|started| (started, describe_get)));
+        }
+        ranks.push(attached);
+    }
+    ranks.push(CheckpointReader::attach(&pools[0], checkpoint.export_handle())?);
+    run_exchange(random, &ranks).await?;
+    for ((pending, expected), describe_get) in started_gets {
+        compare_items(&pending.wait_for_buffer().await?, &expected).with_context(describe_get)?;
+    }
+    Ok(())
 }
 
 async fn verify_metadata(checkpoint: &CheckpointReader, variable: &Variable, keys: &[ElementKey]) -> Result<()> {
