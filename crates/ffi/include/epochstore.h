@@ -194,6 +194,16 @@ typedef struct epochstore_selection {
     const int64_t *memory_start;
 } epochstore_selection;
 
+// A message of an exchange.
+typedef struct epochstore_message {
+    // The receiver.
+    int rank;
+    // NULL if there is no message.
+    void *bytes;
+    // The count of bytes.
+    size_t length;
+} epochstore_message;
+
 // A named scalar or array that describes a checkpoint or a variable.
 typedef struct epochstore_attribute {
     // The variable's name, or NULL for the checkpoint.
@@ -452,6 +462,34 @@ int epochstore_get_strings(epochstore_handle checkpoint,
                            const char *name,
                            const struct epochstore_selection *selection,
                            char ***texts);
+
+// Makes the gets that are started from now on wait for epochstore_begin_exchange(). epochstore_wait_for_gets() and
+// epochstore_close() run them independently instead. MPI programs call epochstore_mpi_begin_gets().
+int epochstore_defer_gets(epochstore_handle checkpoint);
+
+// Plans the deferred gets, as `rank` of `rank_count` ranks that exchange their parts. epochstore_mpi_wait_for_gets()
+// does this and the following over MPI.
+//
+// In each phase, a rank takes and sends messages until it has finished, and receives those of the others meanwhile.
+// Once all messages have been received, all ranks advance. After the last phase, or a failure on any rank, each calls
+// epochstore_wait_for_gets(), which fails if the exchange is unfinished.
+int epochstore_begin_exchange(epochstore_handle checkpoint, int rank, int rank_count);
+
+// Stores this rank's next message of the phase, if one is ready within `timeout_seconds`, and in `is_finished` whether
+// it has no further one. Release the message with epochstore_free_message().
+int epochstore_take_message(epochstore_handle checkpoint,
+                            double timeout_seconds,
+                            struct epochstore_message *message,
+                            int *is_finished);
+
+// Releases the bytes of a message from epochstore_take_message(), and sets them to NULL.
+void epochstore_free_message(struct epochstore_message *message);
+
+// Handles the `length` bytes of a message that the rank `sender` has taken in this phase.
+int epochstore_receive_message(epochstore_handle checkpoint, int sender, const void *bytes, size_t length);
+
+// Ends a phase whose messages all ranks have received, and stores in `is_last` whether the exchange is finished.
+int epochstore_advance_exchange(epochstore_handle checkpoint, int *is_last);
 
 // Sets `count` attributes of an attempt. Any process may repeat an identical value.
 int epochstore_set_attributes(epochstore_handle checkpoint, const struct epochstore_attribute *list, size_t count);

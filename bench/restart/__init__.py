@@ -1,0 +1,1 @@
+"""The restart of an MPI job, with independent and with collective gets."""
