@@ -57,7 +57,7 @@ pub use epochstore_protocol::{
     Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, NewServer,
     ObjectId, Redundancy, ServerId, ServerState, Snapshot, ValueKey,
 };
-pub use epochstore_session::{Predecessor, SessionOptions, WaitTotals};
+pub use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse, Predecessor, SessionOptions, WaitTotals};
 pub use epochstore_transport::PoolFile;
 pub use error::{Error, Result};
 pub use history::Difference;

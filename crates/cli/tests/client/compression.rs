@@ -180,6 +180,37 @@ async fn overwritten_compressed_units_are_freed_by_their_handle_and_by_the_commi
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn loops_over_levels_and_sections_reuse_decoded_blocks() {
+    let cluster = start_cluster(5);
+    let run = Run::new(connect(&cluster).await.create_container("loops", Default::default()).await.unwrap());
+    let (writer, whole) = (run.begin_checkpoint(1, LATEST).await.unwrap(), select_all());
+    put_elements(&define_field(&writer, "u").await, &whole, Field::Smooth.generate_elements(1, &whole), 0).await;
+    writer.commit().await.unwrap();
+    // The first cache is smaller than the blocks of a section, and the second holds the whole variable.
+    for (get_buffer_bytes, should_stop_servers) in [(200_000, false), (64 << 20, true)] {
+        let options = SessionOptions { get_buffer_bytes, ..Default::default() };
+        let pool = Pool::connect_with(PoolFile::load(&cluster.get_pool_path()).unwrap(), options).await.unwrap();
+        let reader = Run::new(pool.open_container("loops").await.unwrap()).open_checkpoint(LATEST).await.unwrap();
+        let variable = reader.open_variable("u").await.unwrap();
+        let check_slab = async |slab: Hyperslab| {
+            let expected = Field::Smooth.generate_elements(1, &slab);
+            let mut actual = vec![0xaa; expected.len()];
+            variable.get(&slab, &mut actual, DENSE).await.unwrap();
+            assert!(actual == expected, "get_buffer_bytes={get_buffer_bytes}: {slab:?} differs");
+        };
+        for (dimension, index) in (0..3).flat_map(|dimension| (15..30).map(move |index| (dimension, index))) {
+            let mut slab = select_all();
+            (slab.start[dimension], slab.count[dimension]) = (index, 1);
+            check_slab(slab).await;
+        }
+        if should_stop_servers {
+            cluster.kill_servers(0..5).unwrap();
+            check_slab(Selection::new(&[3, 20, 0], &[1, 1, SHAPE[2]]).into()).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_stream_is_read_with_the_unit_lengths_that_it_was_written_with() {
     let cluster = start_cluster(5);

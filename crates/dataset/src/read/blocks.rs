@@ -12,12 +12,15 @@ use epochstore_protocol::{StridedSpan, Threshold, clip_spans, count_span_bytes, 
 use foldhash::HashMap;
 
 use super::cache::LoadCache;
+use super::decoded_blocks::{DecodedBlock, DecodedBlockCache};
 use super::table::LoadedTable;
 use crate::format::{BlockIndex, IndexPage};
 use crate::geometry::{BlockGrid, PartQueue};
 
 /// Blocks can be far larger than the selected bytes, so a fetch reads them in rounds of about this size.
 const ROUND_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
+/// A read uses the cache of decoded blocks if its blocks have at least this many times its selected bytes.
+const CACHED_AMPLIFICATION_MIN: u64 = 2;
 /// The decoder lets the runtime's other tasks run whenever it has produced this many bytes.
 const YIELD_INTERVAL_BYTES: usize = 512 << 10;
 
@@ -36,6 +39,7 @@ pub(super) type LogicalRead<'a> = (&'a LoadedTable, &'a [StridedSpan]);
 /// Some stored bytes of one stream, and the parts of the results that they yield.
 struct StoredRead<'a> {
     table: &'a LoadedTable,
+    /// Empty if all its blocks are cached.
     spans: Vec<StridedSpan>,
     output: StoredOutput<'a>,
 }
@@ -53,7 +57,12 @@ struct GroupRead<'a> {
     grid: &'a BlockGrid,
     stored_address: u64,
     block_offsets: &'a [u32],
+    /// Whether each block must be fetched.
     is_needed: Vec<bool>,
+    /// Each with its index.
+    cached_blocks: Vec<(usize, Arc<DecodedBlock>)>,
+    /// It receives the fetched blocks.
+    cache: Option<Arc<DecodedBlockCache>>,
     /// The spans are relative to the group.
     parts: Vec<(PartIndex, Vec<StridedSpan>)>,
 }
@@ -90,7 +99,7 @@ async fn gather_indexed_spans(reads: &[LogicalRead<'_>]) -> Result<Vec<Vec<Bytes
                     results[index][part] = input.take_parts(count_span_bytes(&read.spans) as usize).into_vec();
                 }
                 StoredOutput::Encoded(group) => {
-                    unyielded_bytes += group.decode_parts(read.table.id.name, &mut input, &mut results)?
+                    unyielded_bytes += group.decode_parts(read.table.id, &mut input, &mut results)?
                 }
             }
             if unyielded_bytes >= YIELD_INTERVAL_BYTES {
@@ -184,12 +193,11 @@ fn plan_stored_reads<'a>(
         }
         results.push(parts);
     }
-    stored_reads.extend(groups.into_values().map(|(table, group)| StoredRead {
-        table,
-        spans: group.list_stored_spans(),
-        output: StoredOutput::Encoded(group),
+    stored_reads.extend(groups.into_values().map(|(table, mut group)| {
+        group.find_cached_blocks(table);
+        StoredRead { table, spans: group.list_stored_spans(), output: StoredOutput::Encoded(group) }
     }));
-    stored_reads.sort_by_key(|read| (read.table.id, read.spans[0].start));
+    stored_reads.sort_by_key(|read| (read.table.id, read.spans.first().map(|span| span.start)));
     (stored_reads, results)
 }
 
@@ -200,7 +208,7 @@ fn move_spans(spans: &mut [StridedSpan], distance: u64) {
 /// Returns the concatenated bytes of `reads`. Those that follow each other in a stream share their requests.
 async fn fetch_round(reads: &[StoredRead<'_>]) -> Result<PartQueue> {
     let (mut gathers, mut ranges) = (Vec::<(&LoadedTable, Vec<StridedSpan>)>::new(), Vec::new());
-    for StoredRead { table, spans, .. } in reads {
+    for StoredRead { table, spans, .. } in reads.iter().filter(|read| !read.spans.is_empty()) {
         ranges.push((&table.reader, spans[0].start, spans[spans.len() - 1].get_end() - spans[0].start));
         match gathers.last_mut() {
             Some((last, earlier)) if last.id == table.id && earlier[earlier.len() - 1].get_end() <= spans[0].start => {
@@ -216,7 +224,8 @@ async fn fetch_round(reads: &[StoredRead<'_>]) -> Result<PartQueue> {
 
 impl<'a> GroupRead<'a> {
     fn new(grid: &'a BlockGrid, stored_address: u64, block_offsets: &'a [u32]) -> Self {
-        Self { grid, stored_address, block_offsets, is_needed: vec![false; grid.get_block_count()], parts: Vec::new() }
+        let (is_needed, (cached_blocks, cache, parts)) = (vec![false; grid.get_block_count()], Default::default());
+        Self { grid, stored_address, block_offsets, is_needed, cached_blocks, cache, parts }
     }
 
     fn add_part(&mut self, index: PartIndex, spans: Vec<StridedSpan>) {
@@ -228,6 +237,27 @@ impl<'a> GroupRead<'a> {
             }
         }
         self.parts.push((index, spans));
+    }
+
+    /// Decides whether this read uses the cache, and if so takes the needed blocks that it has.
+    fn find_cached_blocks(&mut self, table: &LoadedTable) {
+        let selected_bytes: u64 = self.parts.iter().map(|(_, spans)| count_span_bytes(spans)).sum();
+        let needed_count = self.is_needed.iter().filter(|&&is_needed| is_needed).count();
+        let decoded_bytes = needed_count * (self.grid.get_byte_count() / self.is_needed.len());
+        if (decoded_bytes as u64) < CACHED_AMPLIFICATION_MIN * selected_bytes {
+            return;
+        }
+        self.cache =
+            table.decoded_blocks.upgrade().filter(|cache| cache.record_group_read((table.id, self.stored_address)));
+        let Some(cache) = &self.cache else { return };
+        for index in 0..self.is_needed.len() {
+            if self.is_needed[index]
+                && let Some(block) = cache.get_block((table.id, self.locate_block(index).start))
+            {
+                self.is_needed[index] = false;
+                self.cached_blocks.push((index, block));
+            }
+        }
     }
 
     fn locate_block(&self, index: usize) -> Range<u64> {
@@ -245,25 +275,33 @@ impl<'a> GroupRead<'a> {
     }
 
     /// Takes the needed blocks from `input`, and sets this group's parts of `results`. Returns the decoded size.
-    fn decode_parts(&self, stream_name: u64, input: &mut PartQueue, results: &mut [Vec<Vec<Bytes>>]) -> Result<usize> {
+    fn decode_parts(&self, stream: StreamId, input: &mut PartQueue, results: &mut [Vec<Vec<Bytes>>]) -> Result<usize> {
         DECODER.with_borrow_mut(|(decoder, decoded)| {
-            let (mut block_starts, mut end) = (vec![0; self.is_needed.len()], 0);
+            let (mut block_ranges, mut end) = (vec![0..0; self.is_needed.len()], 0);
             for (index, block) in self.grid.iter_blocks().enumerate().filter(|&(index, _)| self.is_needed[index]) {
-                (block_starts[index], end) = (end, end + block.get_byte_count());
+                block_ranges[index] = end..end + block.get_byte_count();
+                end = block_ranges[index].end;
                 decoded.resize(decoded.len().max(end), 0);
                 let stored = self.locate_block(index);
                 let bytes = input.take_contiguous((stored.end - stored.start) as usize);
-                decoder.decode_block(&bytes, &mut decoded[block_starts[index]..end]).map_err(|error| {
+                let output = &mut decoded[block_ranges[index].clone()];
+                decoder.decode_block(&bytes, output).map_err(|error| {
                     Error::Corrupt(format!(
-                        "the block at stored bytes {stored:?} of stream {stream_name:016x}: {error}"
+                        "the block at stored bytes {stored:?} of stream {:016x}: {error}",
+                        stream.name
                     ))
                 })?;
+                if let Some(cache) = &self.cache {
+                    cache.insert_block((stream, stored.start), output);
+                }
             }
+            let mut blocks = Vec::from_iter(block_ranges.into_iter().map(|range| &decoded[range]));
+            self.cached_blocks.iter().for_each(|(index, block)| blocks[*index] = &block.bytes);
             for &((index, part), ref spans) in &self.parts {
                 let mut output = Vec::with_capacity(count_span_bytes(spans) as usize);
                 for run in spans.iter().flat_map(|span| span.iter_runs()) {
                     self.grid.visit_range(run, |block, offset, length| {
-                        output.extend_from_slice(&decoded[block_starts[block] + offset..][..length]);
+                        output.extend_from_slice(&blocks[block][offset..][..length]);
                     });
                 }
                 results[index][part] = vec![output.into()];
@@ -337,10 +375,11 @@ mod tests {
         }
         let mut group = GroupRead::new(&grid, 0, &offsets);
         group.add_part((0, 0), vec![StridedSpan::new_contiguous(0, array.len() as u64)]);
+        let stream: StreamId = epochstore_protocol::decode(&[1, 0, 0]).unwrap();
         let decode = |stored: Vec<u8>| {
             let mut results = [vec![Vec::new()]];
             group
-                .decode_parts(1, &mut PartQueue::new(vec![stored.into()]), &mut results)
+                .decode_parts(stream, &mut PartQueue::new(vec![stored.into()]), &mut results)
                 .map(|_| results[0][0].concat())
         };
         assert_eq!(decode(stored.clone()), Ok(array.clone()));

@@ -1,4 +1,5 @@
-//! Caches what readers have loaded or computed of checkpoints' metadata. All caches of a connection share one budget.
+//! Caches what readers have loaded or computed of checkpoints' metadata. All caches of a connection share one budget,
+//! and its decoded blocks a second one.
 
 use std::collections::VecDeque;
 use std::hash::Hash;
@@ -39,7 +40,15 @@ struct Entry<C: ?Sized> {
 
 /// The entries of some caches, which leave the budget when those are dropped. The default has a budget of its own.
 #[derive(Default)]
-pub(super) struct CacheScope(Arc<Mutex<CacheBudget>>);
+pub(super) struct CacheScope {
+    budget: Arc<Mutex<CacheBudget>>,
+    /// `None` for [`CACHE_BYTES_MAX`].
+    bytes_max: Option<usize>,
+}
+
+/// A connection has one extension of each type.
+#[derive(Default)]
+struct DecodedBlockBudget(Arc<Mutex<CacheBudget>>);
 
 /// Loads each value once, also for concurrent callers.
 pub(super) struct LoadCache<K, V> {
@@ -49,13 +58,23 @@ pub(super) struct LoadCache<K, V> {
 
 impl CacheScope {
     pub(super) fn new(pool: &Pool) -> Arc<Self> {
-        Arc::new(Self(pool.get_extension()))
+        Arc::new(Self { budget: pool.get_extension(), bytes_max: None })
+    }
+
+    /// Returns a scope of another budget, so that decoded blocks evict no metadata.
+    pub(super) fn for_decoded_blocks(pool: &Pool) -> Arc<Self> {
+        let budget = pool.get_extension::<DecodedBlockBudget>().0.clone();
+        Arc::new(Self { budget, bytes_max: Some(pool.get_session().get_read_buffer_bytes()) })
+    }
+
+    fn is_exceeded_by(&self, byte_count: usize) -> bool {
+        self.bytes_max.map_or_else(|| CACHE_BYTES_MAX.is_exceeded_by(byte_count), |bytes_max| byte_count > bytes_max)
     }
 
     fn add_entry(&self, entry: Arc<Entry<dyn Send + Sync>>, byte_count: usize) {
-        let mut budget = self.0.lock();
+        let mut budget = self.budget.lock();
         budget.byte_count += byte_count;
-        while CACHE_BYTES_MAX.is_exceeded_by(budget.byte_count)
+        while self.is_exceeded_by(budget.byte_count)
             && let Some(oldest) = budget.charges.pop_front()
         {
             if oldest.entry.is_referenced.swap(false, Ordering::Relaxed) {
@@ -70,7 +89,7 @@ impl CacheScope {
 
 impl Drop for CacheScope {
     fn drop(&mut self) {
-        let (address, mut budget) = (std::ptr::from_ref(self).addr(), self.0.lock());
+        let (address, mut budget) = (std::ptr::from_ref(self).addr(), self.budget.lock());
         budget.charges.retain(|charge| charge.scope_address != address);
         budget.byte_count = budget.charges.iter().map(|charge| charge.byte_count).sum();
     }
@@ -150,7 +169,8 @@ mod tests {
     #[test]
     fn caches_share_one_bound_and_keep_the_values_in_use() {
         let budget = Arc::<Mutex<CacheBudget>>::default();
-        let [first, second] = [(); 2].map(|()| LoadCache::new(&Arc::new(CacheScope(budget.clone()))));
+        let [first, second] =
+            [(); 2].map(|()| LoadCache::new(&Arc::new(CacheScope { budget: budget.clone(), bytes_max: None })));
         let value_bytes = CACHE_BYTES_MAX.get_value() / 10;
         (0..2).for_each(|key| first.insert(key, key, value_bytes));
         for key in 0..1000 {

@@ -1,12 +1,13 @@
 //! A checkpoint's manifest, with the caches of all that this process has derived from it.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
 use epochstore_protocol::{Ticket, draw_random_id};
 use foldhash::{HashMap, HashSet};
 
 use super::cache::{CacheScope, LoadCache, run_indexed_loads};
+use super::decoded_blocks::DecodedBlockCache;
 use super::directory::DirectoryReader;
 use super::plan::PlanCache;
 use super::table::{LoadedPiece, LoadedTable, PieceElements, TableCache};
@@ -48,10 +49,9 @@ impl CheckpointIndex {
         // The copy has no piece table, and none of its pieces refers to one.
         let location =
             StreamLocation { id, table_offset: length, length, last_ticket: ticket, format: StreamFormat::Format3 };
-        let (table, mut address) = (
-            Arc::new(LoadedTable { id, reader, location, schema: 0, freed_units: Vec::new(), pages: Weak::new() }),
-            0u64,
-        );
+        let (freed_units, pages, decoded_blocks) = Default::default();
+        let table = Arc::new(LoadedTable { id, reader, location, schema: 0, freed_units, pages, decoded_blocks });
+        let mut address = 0u64;
         for &variable in &index.manifest.replicated {
             let definition = &get_stored_item(&index.manifest.variables, variable, "variable")?.definition;
             let elements = PieceElements::Slab(Hyperslab::select_all(&definition.shape));
@@ -70,10 +70,11 @@ impl CheckpointIndex {
             get_stored_item(&manifest.directories, *directory, "directory")?;
         }
         let variable_indexes = manifest.variables.iter().map(|variable| variable.name.clone()).zip(0..).collect();
-        let scope = CacheScope::new(object.get_container().get_pool());
+        let pool = object.get_container().get_pool();
+        let (scope, decoded_blocks) = (CacheScope::new(pool), Arc::new(DecodedBlockCache::new(pool)));
         Ok(Self {
             directories: DirectoryReader::new(object.clone(), position.clone(), manifest.clone(), &scope),
-            tables: TableCache::new(object.clone(), position.clone(), manifest.clone(), &scope),
+            tables: TableCache::new(object.clone(), position.clone(), manifest.clone(), &scope, decoded_blocks),
             plans: PlanCache::new(&scope),
             unions: LoadCache::new(&scope),
             object,

@@ -11,6 +11,7 @@
 //! | `plan` | the transfers of one variable for one decomposition |
 //! | `fetch` | reads the bytes of transfers from their streams, and delivers them |
 //! | `blocks` | maps logical addresses to stored ones, and decodes compressed blocks |
+//! | `decoded_blocks` | keeps the blocks of which successive gets select small parts |
 //! | `buffer_limit` | how many bytes may be requested and not yet delivered |
 //! | `ahead` | predicts the next gets, and starts their fetches |
 //! | `queue` | non-blocking gets |
@@ -22,6 +23,7 @@ mod array;
 mod blocks;
 mod buffer_limit;
 mod cache;
+mod decoded_blocks;
 mod deferred;
 mod directory;
 mod exchange;

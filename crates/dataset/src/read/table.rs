@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::blocks::PageCache;
 use super::cache::{CacheScope, LoadCache};
+use super::decoded_blocks::DecodedBlockCache;
 use crate::format::{
     Manifest, ShortDigest, StoredList, StoredPiece, StreamEntry, StreamLocation, TABLE_HEADER_BYTES, TICKET_SLOT,
     TableHeader, TableItem, TicketList, convert_legacy_table, decompress_record, get_stored_item,
@@ -35,6 +36,7 @@ pub(crate) struct LoadedTable {
     pub(super) freed_units: Vec<Range<u64>>,
     /// Weak, because the same budget owns this table.
     pub(super) pages: Weak<PageCache>,
+    pub(super) decoded_blocks: Weak<DecodedBlockCache>,
 }
 
 /// A piece that lies within its variable and its stream.
@@ -90,6 +92,7 @@ pub(crate) struct TableCache {
     tables: LoadCache<StreamId, Arc<LoadedTable>>,
     blocks: LoadCache<(StreamId, u64), Bytes>,
     pages: Arc<PageCache>,
+    decoded_blocks: Arc<DecodedBlockCache>,
     tickets: LoadCache<StreamId, TicketList>,
     /// By stream, item offset and the shape that they have been checked against.
     sequences: LoadCache<(StreamId, u64, Coordinates), Arc<Sequence>>,
@@ -105,6 +108,7 @@ impl TableCache {
         position: ReadPosition,
         manifest: Arc<Manifest>,
         scope: &Arc<CacheScope>,
+        decoded_blocks: Arc<DecodedBlockCache>,
     ) -> Self {
         Self {
             object,
@@ -114,6 +118,7 @@ impl TableCache {
             tables: LoadCache::new(scope),
             blocks: LoadCache::new(scope),
             pages: LoadCache::new(scope).into(),
+            decoded_blocks,
             tickets: LoadCache::new(scope),
             sequences: LoadCache::new(scope),
             lists: LoadCache::new(scope),
@@ -123,7 +128,13 @@ impl TableCache {
 
     /// Returns an empty cache, for a table that is probably not needed again.
     pub(super) fn create_temporary(&self) -> Self {
-        let empty = Self::new(self.object.clone(), self.position.clone(), self.manifest.clone(), &Arc::default());
+        let empty = Self::new(
+            self.object.clone(),
+            self.position.clone(),
+            self.manifest.clone(),
+            &Arc::default(),
+            self.decoded_blocks.clone(),
+        );
         Self { slots: self.slots.clone(), ..empty }
     }
 
@@ -137,7 +148,8 @@ impl TableCache {
         self.tables.get(&id).unwrap_or_else(|| {
             let (reader, pages) = (entry.open_reader(&self.object, &self.position), Arc::downgrade(&self.pages));
             let StreamEntry { location, schema, freed_units } = entry.clone();
-            let table = Arc::new(LoadedTable { id, reader, location, schema, freed_units, pages });
+            let decoded_blocks = Arc::downgrade(&self.decoded_blocks);
+            let table = Arc::new(LoadedTable { id, reader, location, schema, freed_units, pages, decoded_blocks });
             self.tables.insert(id, table.clone(), size_of::<LoadedTable>() + table.reader.estimate_heap_bytes());
             table
         })
