@@ -139,7 +139,7 @@ mod tests {
         let mut loads = BTreeMap::<u32, (u64, BTreeSet<_>)>::new();
         for (stream, claims) in stream_claims {
             let ownership = assign_owners(stream, claims).remove(0).1;
-            for address in (0..STREAM_BYTES).step_by(4 << 20) {
+            for address in (0..STREAM_BYTES).step_by(2_000_003) {
                 let load = loads.entry(ownership.find_owner(address)).or_default();
                 load.0 += 1;
                 load.1.insert((stream, address % CYCLE_BYTES / BATCH_BYTES));
