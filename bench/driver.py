@@ -13,6 +13,7 @@ from harness.assertions import HarnessError
 SUBCOMMANDS = {
     "ranks": ("ranks.command", "the main job: checkpoints and a restart with one process per rank"),
     "routed": ("routed.command", "that job on separate hosts' links: rack faults, and small jobs beside it"),
+    "restart": ("restart.command", "its restart as an MPI job, with independent and collective gets"),
     "full-pool": ("ranks.full_pool", "that job on servers with the index of 100 full-size checkpoints"),
     "models": ("models.checkpoints", "models' decompositions: halos, patches, particles and meshes"),
     "analysts": ("models.analysts", "one process's points, sections, levels and time series"),

@@ -9,7 +9,7 @@ import signal
 from pathlib import Path
 
 from file_job_support import run_mpi
-from mpi_support import compile_program, get_link_flags
+from harness.compilers import compile_program, get_link_flags
 from support import assert_equal, assert_incompressible, assert_true, make_values, query_pkg_config, run_case
 
 RANK_COUNT = 3
