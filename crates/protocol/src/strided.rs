@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -100,6 +101,27 @@ pub fn validate_spans(spans: &[StridedSpan], limit: u64) -> Result<()> {
 /// Returns the total length of the runs of `spans`.
 pub fn count_span_bytes(spans: &[StridedSpan]) -> u64 {
     spans.iter().map(|span| span.get_byte_count()).sum()
+}
+
+/// Appends to `output` the bytes of the ascending, disjoint `spans` in the concatenation of `parts`, whose first byte has the
+/// offset `start`. It panics if a span is outside them.
+pub fn append_span_bytes(
+    mut parts: &[Bytes],
+    mut start: u64,
+    spans: impl Iterator<Item = StridedSpan>,
+    output: &mut Vec<u8>,
+) {
+    for mut run in spans.flat_map(StridedSpan::iter_runs) {
+        while !run.is_empty() {
+            let end = start + parts[0].len() as u64;
+            if run.start < end {
+                output.extend_from_slice(&parts[0][(run.start - start) as usize..(run.end.min(end) - start) as usize]);
+                run.start = run.end.min(end);
+            } else {
+                (parts, start) = (&parts[1..], end);
+            }
+        }
+    }
 }
 
 /// Returns the parts of the ascending, disjoint `spans` that lie in `range`, with offsets relative to `range.start`.

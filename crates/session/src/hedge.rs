@@ -26,8 +26,11 @@ use crate::fetches::{Fetches, HolderRequest};
 const LATE_LATENCY_FACTOR: u32 = 3;
 /// Stands in for the latency of recent reads until one has completed.
 const INITIAL_LATENCY: Duration = Duration::from_millis(50);
-/// Hedges may add one byte per this many bytes read, and exceed that by one hedge.
+/// Hedges may add one byte per this many bytes read.
 const BUDGET_DIVISOR: i64 = 20;
+/// One hedge may exceed the budget by this much, which covers a read of a whole stripe or of 32 KiB. The first reads of a
+/// restart all find queues, and each rank would otherwise add up to a stripe to them.
+const DEBT_BYTES_MAX: i64 = 512 << 10;
 const BUDGET_BYTES_MAX: i64 = 16 << 20;
 /// A hedge that is this many times as fast as its late holder shows that the pool is not overloaded. Its bytes return to
 /// the budget, and the session treats the holder as slow for [`SLOW_DURATION`], or for as long as it stays silent.
@@ -60,7 +63,7 @@ impl History {
 
     /// Returns whether a hedge may start, and if so charges its bytes.
     fn try_charge_hedge(&mut self, byte_count: u32, is_exempt: bool) -> bool {
-        let is_allowed = is_exempt || self.budget_bytes >= 0;
+        let is_allowed = is_exempt || self.budget_bytes >= (i64::from(byte_count) - DEBT_BYTES_MAX).max(0);
         if is_allowed {
             self.add_budget(-i64::from(byte_count));
         }
@@ -73,6 +76,14 @@ impl History {
 }
 
 impl Session {
+    /// Returns a bit for each fragment of a stripe whose holder is down in the map.
+    pub fn find_down_indexes(&self, location: &StripeLocation) -> u32 {
+        let placement = self.get_placement();
+        select_indexes(location, |holder| {
+            !placement.get_map().get_server(holder).is_some_and(ServerEntry::is_reachable)
+        })
+    }
+
     /// Returns the servers that are down or slow.
     pub(crate) fn list_avoided_holders(&self) -> Vec<ServerId> {
         let placement = self.get_placement();
@@ -260,7 +271,7 @@ impl<'a> HolderMonitor<'a> {
         });
         let is_slow = |holder| map.is_slow(holder) || history.slow_holders.iter().any(|(slow, _)| *slow == holder);
         (self.map_version, self.slow_indexes) = (map.version, select_indexes(self.location, is_slow));
-        self.down_indexes |= find_down_indexes(session, self.location);
+        self.down_indexes |= session.find_down_indexes(self.location);
         self.bypassed_indexes |= self.down_indexes;
     }
 
@@ -304,11 +315,6 @@ impl<'a> HolderMonitor<'a> {
             self.session.get_unresponsive_time(&placement, holder) >= unresponsive_time_min
         })
     }
-}
-
-pub(crate) fn find_down_indexes(session: &Session, location: &StripeLocation) -> u32 {
-    let placement = session.get_placement();
-    select_indexes(location, |holder| !placement.get_map().get_server(holder).is_some_and(ServerEntry::is_reachable))
 }
 
 pub(crate) fn can_decode_without(indexes: u32) -> bool {

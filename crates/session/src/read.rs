@@ -11,7 +11,7 @@ use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::describe_server;
 use crate::fetches::Fetches;
-use crate::hedge::{HolderMonitor, ReadCost, can_decode_without, find_down_indexes, iter_indexes};
+use crate::hedge::{HolderMonitor, ReadCost, can_decode_without, iter_indexes};
 
 /// How often a read repeats the connections that have failed, if it cannot decode without them.
 const RECONNECT_COUNT_MAX: usize = 4;
@@ -77,14 +77,14 @@ impl<'a> StripeRead<'a> {
             }
             result = Box::pin(self.run_pass(ranges, DownHolders::Skip)).await;
         }
-        if matches!(result, Err(Error::DataUnreadable(_))) && find_down_indexes(self.session, self.location) != 0 {
+        if matches!(result, Err(Error::DataUnreadable(_))) && self.session.find_down_indexes(self.location) != 0 {
             result = self.run_pass(ranges, DownHolders::Try).await;
         }
         result.map_err(|error| self.add_failures(error))
     }
 
     fn is_recoverable(&self) -> bool {
-        can_decode_without(find_down_indexes(self.session, self.location))
+        can_decode_without(self.session.find_down_indexes(self.location))
     }
 
     /// Waits until enough holders are up, since congestion may have marked them down. The timeout counts from the

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use self::prediction::{GetId, Predictor, TrackKey, VariableTable};
 use super::buffer_limit::BufferLimit;
-use super::fetch::{BATCH_BYTES_MAX, Destination, StepData, count_fetched_bytes, fetch_steps};
+use super::fetch::{Destination, StepData, compute_batch_bytes, count_fetched_bytes, fetch_steps};
 use super::index::CheckpointIndex;
 use super::plan::{Planner, ReadPlan};
 use crate::Decomposition;
@@ -113,7 +113,8 @@ impl StreamedCheckpoint {
         executor.record_read();
         // Beside a checkpoint, a long window delays the writers and every reader's next get. The predictor keeps two gets.
         let has_write_backlog = self.index.object.get_container().get_pool().get_session().has_write_backlog();
-        predictor.limit_window(if has_write_backlog { CONTENDED_WINDOW_BYTES } else { self.limit.compute_bytes() });
+        let window_bytes = if has_write_backlog { CONTENDED_WINDOW_BYTES } else { self.limit.compute_bytes() };
+        predictor.limit_window(window_bytes);
         let prediction = predictor.record_get(variable, &DecompositionKey(decomposition.clone()));
         let pending = reads.remove(&prediction.current);
         prediction.evicted.iter().for_each(|id| drop(reads.remove(id)));
@@ -121,7 +122,7 @@ impl StreamedCheckpoint {
         while let Some((id, key, byte_count)) = started.next() {
             batch.push((id, planners.find_planner(&self.index, &key.0)));
             batch_bytes += byte_count;
-            if BATCH_BYTES_MAX.is_reached_by(batch_bytes) || started.len() == 0 {
+            if batch_bytes >= compute_batch_bytes(window_bytes) || started.len() == 0 {
                 let ids = Vec::from_iter(batch.iter().map(|(id, _)| *id));
                 let planning = GetBatch::plan_gets(std::mem::take(&mut batch), self.limit.bytes_max);
                 // The gets of a refused window run by themselves.

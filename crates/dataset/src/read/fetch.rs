@@ -14,7 +14,7 @@ use super::plan::{Planner, ReadPlan, Step};
 use super::table::LoadedTable;
 use crate::geometry::{ByteCursor, PartQueue, Strides};
 
-/// Steps are fetched in batches of up to this size.
+/// Steps are fetched in batches of up to this size, or twice that; see [`compute_batch_bytes`].
 pub(super) const BATCH_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
 pub(super) const BATCH_STEP_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=4);
 /// Each stream in flight has requests and futures of its own, which take more memory than a small piece.
@@ -86,6 +86,11 @@ impl Destination<'_> {
             limit.record_delivery(count_fetched_bytes(&steps));
         }
     }
+}
+
+/// Returns the size of a batch of several gets, with `limit_bytes` in flight. Each batch divides a fragment of each stream.
+pub(super) fn compute_batch_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes / 4).clamp(BATCH_BYTES_MAX.get_value(), 2 * BATCH_BYTES_MAX.get_value())
 }
 
 pub(super) fn count_fetched_bytes(steps: &[Step]) -> u64 {

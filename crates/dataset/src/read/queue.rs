@@ -16,7 +16,7 @@ use tokio::sync::{oneshot, watch};
 use super::Destination;
 use super::ahead::PlannerCache;
 use super::buffer_limit::BufferLimit;
-use super::fetch::{BATCH_BYTES_MAX, BATCH_STEP_COUNT_MAX, StepData, fetch_batch, spawn_task};
+use super::fetch::{BATCH_STEP_COUNT_MAX, StepData, compute_batch_bytes, fetch_batch, spawn_task};
 use super::plan::Step;
 use crate::VariableReader;
 use crate::variable_reader::{PreparedGet, Storage};
@@ -200,7 +200,8 @@ impl Worker {
         loop {
             loop {
                 let started_bytes: u64 = self.batches.iter().map(|batch| batch.1).sum();
-                let batch_bytes = limit.bytes_max.saturating_sub(started_bytes).min(BATCH_BYTES_MAX.get_value());
+                let batch_bytes =
+                    limit.bytes_max.saturating_sub(started_bytes).min(compute_batch_bytes(limit.compute_bytes()));
                 if started_bytes >= limit.compute_bytes() || !self.start_batch(queue, batch_bytes).await? {
                     break;
                 }

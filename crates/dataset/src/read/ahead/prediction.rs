@@ -14,11 +14,11 @@ use std::hash::Hash;
 use epochstore_protocol::{Threshold, define_threshold};
 use foldhash::{HashMap, HashSet};
 
+use crate::read::fetch::compute_batch_bytes;
+
 /// The window starts at this size, and grows by this factor with each get that it has served.
 const FIRST_WINDOW_BYTES: Threshold<u64> = define_threshold!(512 << 10, 0..=30_000);
 const WINDOW_GROWTH: u64 = 32;
-/// The window is refilled once half of it, or this much, is free. Gets that are fetched together share requests.
-const REFILL_BYTES: u64 = 8 << 20;
 /// Each get counts as at least this much, since it may cost a device read.
 const GET_BYTES_MIN: u64 = 16 << 10;
 /// Evictions are bounded by the bytes of the program's gets divided by this.
@@ -401,7 +401,9 @@ impl<K: TrackKey> Predictor<K> {
                 .min(self.window_bytes_limit)
                 .max(2 * get_bytes)
                 .min(self.bytes_max - reserved_bytes);
-            let refill_bytes = if prediction.started.is_empty() { REFILL_BYTES.min(window_bytes / 2) } else { 0 };
+            // The window is refilled once half of it, or a batch, is free. Gets that are fetched together share requests.
+            let refill_bytes =
+                if prediction.started.is_empty() { compute_batch_bytes(window_bytes).min(window_bytes / 2) } else { 0 };
             let needed_bytes = self.expected_bytes + get_bytes.max(refill_bytes);
             if needed_bytes > window_bytes {
                 return;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_client::{Error, Result, StreamId, StreamReader};
-use epochstore_protocol::{StridedSpan, count_span_bytes, validate_spans};
+use epochstore_protocol::{StridedSpan, append_span_bytes, count_span_bytes, validate_spans};
 use futures::StreamExt;
 use futures::future::RemoteHandle;
 use futures::stream::FuturesUnordered;
@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::geometry::PartQueue;
 use crate::read::buffer_limit::BufferLimit;
-use crate::read::fetch::{BATCH_BYTES_MAX, BATCH_STEP_COUNT_MAX, StepData, fetch_spans, spawn_task};
+use crate::read::fetch::{
+    BATCH_BYTES_MAX, BATCH_STEP_COUNT_MAX, StepData, compute_batch_bytes, fetch_spans, spawn_task,
+};
 use crate::read::table::LoadedTable;
 
 /// Requests with overlapping bounds share one read, until they select this many times the size of a batch.
@@ -113,7 +115,7 @@ impl Supply {
     pub(super) async fn wait_for_batch(&mut self, timeout: Duration) -> Result<Option<FetchedBatch>> {
         let Some(limit) = self.limit.clone() else { return Ok(None) };
         while !self.unfetched.is_empty() && (self.fetches.is_empty() || self.started_bytes < limit.compute_bytes()) {
-            let clusters = self.take_batch();
+            let clusters = self.take_batch(compute_batch_bytes(limit.compute_bytes()));
             self.fetches.push(spawn_task(fetch_clusters(clusters)));
         }
         let batch = match timeout {
@@ -129,9 +131,9 @@ impl Supply {
     }
 
     /// Returns the next requests, in clusters whose bounds overlap.
-    fn take_batch(&mut self) -> Vec<Vec<Request>> {
+    fn take_batch(&mut self, batch_bytes: u64) -> Vec<Vec<Request>> {
         let (mut clusters, mut byte_count) = (Vec::new(), 0);
-        while !BATCH_BYTES_MAX.is_reached_by(byte_count)
+        while byte_count < batch_bytes
             && !BATCH_STEP_COUNT_MAX.is_reached_by(clusters.len())
             && let Some(first) = self.unfetched.pop_front()
         {
@@ -215,21 +217,9 @@ impl FetchedPart {
 
     /// Appends the selected bytes.
     pub(super) fn append_bytes(&self, output: &mut Vec<u8>) {
-        let Some(mut part_start) = self.start else {
-            return self.data.iter().for_each(|part| output.extend_from_slice(part));
-        };
-        let mut parts = &self.data[..];
-        for Range { mut start, end } in self.request.iter_spans().flat_map(StridedSpan::iter_runs) {
-            while start < end {
-                let part_end = part_start + parts[0].len() as u64;
-                if start >= part_end {
-                    (parts, part_start) = (&parts[1..], part_end);
-                    continue;
-                }
-                let length = end.min(part_end) - start;
-                output.extend_from_slice(&parts[0][(start - part_start) as usize..][..length as usize]);
-                start += length;
-            }
+        match self.start {
+            Some(start) => append_span_bytes(&self.data, start, self.request.iter_spans(), output),
+            None => self.data.iter().for_each(|part| output.extend_from_slice(part)),
         }
     }
 }
