@@ -51,6 +51,14 @@ class RankBenchmarkTest(unittest.TestCase):
         if subprocess.run(probe, shell=True, capture_output=True, check=False).returncode:
             self.skipTest("limited links need root, tc and nft")
 
+    def test_collective_restart_exchanges_parts(self) -> None:
+        arguments = (
+            "restart --servers 5 --ranks 4 --restart-ranks 3 --variables 8 --piece-bytes 150528 --methods collective"
+        )
+        restart = json.loads(run_command(sys.executable, BENCH_DIRECTORY / "run", *arguments.split()))["restart"]
+        self.assertEqual(restart["verified_bytes"], 4 * 8 * 8 * 48 * 20 * 20)
+        self.assertGreater(restart["exchanged_bytes_per_byte"], 0.2)
+
     def test_each_workload_is_read_back_whole(self) -> None:
         for index, workload in enumerate(WORKLOADS):
             with self.subTest(workload):

@@ -60,20 +60,19 @@ for ever. A test of zero-copy puts found that. The unfinished unit now has no re
 ## Not built
 
 - Units of 16 MiB. Streams record their unit lengths, and readers follow them, but a fragment has at most 512 KiB.
-- A cache of decoded blocks. A loop over single levels fetches and decodes each block once per plane; see below.
 
 ## Analysts' reads
 
-A loop over levels exceeds the goal of 1.5 times the time of `none`, and sections and columns meet theirs of 3. A prototype cached decoded
-blocks in a budget of `get_buffer_bytes` per connection, for reads that select at most half of their blocks' bytes. It admitted them from a
-group's second such read on, so that a restart keeps none. It is not in the product, because the fault cases have not run with it, and a
-case that repeats a get could pass without reaching a server.
+Without a cache, a loop over levels decodes each block once per plane, and exceeds the goal of 1.5 times the time of `none`. So a connection caches
+decoded blocks, in a budget of `get_buffer_bytes`, for reads that select at most half of their blocks' bytes. It admits them from a
+group's second such read on, so that a restart keeps none. Entries belong to one checkpoint handle, so a fault case that opens or attaches a handle
+still reaches the servers.
 
 The table has times over those of `none`, for storm fields of 48 x 384 x 512 from 80 writers, on 8 servers in memory. Each figure is a ratio
 of the medians of three or five alternating repetitions. The load average was 170 to 350 on 32 cores, which lengthens round trips, so an
 idle host may have higher ratios without the cache. The cache does not affect volumes, whose spread is noise.
 
-| gets | the product | with the prototype's cache |
+| gets | without the cache | with it |
 |---|---|---|
 | 48 consecutive levels | 2.36, 1.61 | 0.78, 0.89 |
 | 64 consecutive sections of whole rows | 1.68, 1.40 | 0.23, 0.36 |

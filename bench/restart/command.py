@@ -55,7 +55,10 @@ def parse_options() -> argparse.Namespace:
 
 def build_mpi_program(path: Path) -> Path:
     sources = [BENCH_DIRECTORY / f"{name}.c" for name in ("restart/mpi_restart", "ranks/values", "ranks/workload")]
-    sources += [BENCH_DIRECTORY / "ranks/host_address.c", Path(query_pkg_config("--variable=sourcedir")) / "epochstore_mpi.c"]
+    sources += [
+        BENCH_DIRECTORY / "ranks/host_address.c",
+        Path(query_pkg_config("--variable=sourcedir")) / "epochstore_mpi.c",
+    ]
     flags = ["-O2", "-Wall", "-Wextra", "-Werror", "-lm", "-Wl,--wrap=epochstore_receive_message"]
     run_command("mpicc", *sources, *get_link_flags(), *flags, "-o", path)
     return path
@@ -77,7 +80,7 @@ def measure_restart(options: argparse.Namespace, servers: Servers, method: str, 
 
 
 def measure_method(options: argparse.Namespace, directory: Path, method: str) -> Record:
-    hosts = HostGroup(0, 1, None, options.timeout)
+    hosts = HostGroup(0, 1, "", options.timeout)
     pool = LocalPool(directory / "pool", options.servers, options.binary)
     os.environ["EPOCHSTORE_POOL"] = str(pool.pool_path)
     with pool.run_cluster(*(["--base-port", BASE_PORT] if options.link_mbit else [])):

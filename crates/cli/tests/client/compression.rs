@@ -8,8 +8,10 @@ use epochstore_dataset::{
 };
 use epochstore_local_cluster::TemporaryCluster;
 use epochstore_protocol::mix_bits;
+use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::task::unconstrained;
 
 use crate::common::generate_bytes;
 use crate::start_cluster;
@@ -229,4 +231,35 @@ async fn a_stream_is_read_with_the_unit_lengths_that_it_was_written_with() {
         assert!(actual == data[start as usize..][..length as usize], "start={start}");
     }
     assert!(matches!(open_reader().read_range(0, 1).await, Err(Error::Corrupt(_))));
+}
+
+#[tokio::test]
+async fn a_scan_fetches_a_stripe_with_a_lost_fragment_once() {
+    const UNIT_BYTES: u64 = 600_000;
+    let cluster = start_cluster(8);
+    let pool = connect(&cluster).await;
+    let object = pool.create_container("scans", Default::default()).await.unwrap().open_object(ObjectId(1)).unwrap();
+    let (data, unit_bytes) = (generate_bytes(1, UNIT_BYTES as usize), (UNIT_BYTES as u32).try_into().unwrap());
+    let lengths = UnitLengths { first_count: 0, first_bytes: unit_bytes, later_bytes: unit_bytes };
+    let mut readers = Vec::new();
+    for name in 0..16 {
+        let stream = object.open_stream(pool.place_stream(name));
+        stream.write_unit(1, vec![Bytes::copy_from_slice(&data)]).await.unwrap();
+        readers.push(stream.open_reader(2 * UNIT_BYTES, ReadPosition::Latest).with_unit_lengths(lengths));
+    }
+    cluster.kill_server(7).unwrap();
+    let session = pool.get_session();
+    while session.get_placement().get_map().iter_servers().all(|(_, server)| server.is_reachable()) {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        session.refresh_map().await.unwrap();
+    }
+    for reader in &readers {
+        assert!(reader.read_range(UNIT_BYTES, 250_001).await.unwrap() == data[..250_001]);
+    }
+    // Only the streams whose data the server held continue without a request.
+    let rests = Vec::from_iter(
+        readers.iter().filter_map(|reader| unconstrained(reader.read_tail(UNIT_BYTES + 250_001)).now_or_never()),
+    );
+    assert!(rests.len() > 4, "only {} stripes were shared", rests.len());
+    assert!(rests.into_iter().all(|rest| rest.unwrap() == data[250_001..]));
 }
