@@ -64,6 +64,8 @@ current ones.
 - [retries-and-hosts](retries-and-hosts.md): one timeout per call, releasing zero-copy buffers, name lookups and floating-point traps.
 - [write-buffer](write-buffer.md): one write buffer, zero-copy puts in any layout, and the cost of first touches.
 - [read-pipeline](read-pipeline.md): one executor and budget for the read-ahead of arrays, files and checkpoints.
+- [collective-get](collective-get.md): which rank fetches a piece, and an exchange without rounds.
+- [degraded-restart](degraded-restart.md): hedges at a restart's start, and stripes with a lost fragment.
 - [checkpoint-read-ahead](checkpoint-read-ahead.md): one window for all selections, and what it may evict.
 
 ## Groups and the index

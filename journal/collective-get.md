@@ -44,3 +44,14 @@ before a phase advances: otherwise the lowest rank would report a missing part i
 Exchanged parts are decoded. In the calculation above, 27% of all bytes cross between rows of ranks, which are on different hosts. If MPI
 shares the links on which the hosts receive from the pool, incompressible data then needs 1.27 times as long on them. So independent gets remain
 the better choice there. Sending stored blocks instead would keep the compression, but decode the boundaries twice; it was not built.
+
+## Results
+
+[The figures](../docs/operations/performance.md#restarts-of-an-mpi-job) show the gain where expected: compressed fields need 30% fewer bytes from the pool, and half
+the servers' processor time. Incompressible data halves its requests, but not the servers' time, which at 2 s per GiB is in the bytes on that host.
+
+A rank's processor time rises by 0.5 to 1.3 s per GiB. It was not profiled. The runs copied each message twice through shared memory, each message has a
+new buffer, and a receive spins until its sender polls again. Polling also takes about 3% of a core while a rank waits for slow links.
+
+The cloud model CM1 ran a supercell for 150 steps on four ranks. After a restart at step 100 on three ranks with collective gets, all 40 fields
+were bit-identical at step 150, and so were those of a run from three ranks to two with independent gets. The checkpoints were compressed 5.0 times.

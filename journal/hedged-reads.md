@@ -64,7 +64,7 @@ On limited links the first rule failed in both directions. A new reader took a q
 
 - **Late means later than the others.** A read hedges once at most two holders are outstanding, after three times the latency
   of the other holders. The session's estimate rises at once and falls gradually, because a restart begins with small, quick reads.
-- **Hedges have a budget** of 5% of the bytes, plus one hedge. That alone would stop an analyst, whose hedge costs 16 times its
+- **Hedges have a budget** of 5% of the bytes, plus one hedge, [since limited to 512 KiB](degraded-restart.md#hedges-at-the-start). That alone would stop an analyst, whose hedge costs 16 times its
   read. So a hedge that is 8 times as fast as its holder is refunded, which overload rarely allows, and the holder counts as slow for 3 s.
 - **A slow holder is asked, and cancelled once the others have replied.** It stays busy with requests that are still needed, and
   no rate is estimated. Not built: a race from the start, which wastes the decoding, and a refusal by a holder with a long
