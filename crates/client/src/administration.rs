@@ -8,7 +8,7 @@ use epochstore_placement::{Placement, choose_group_count};
 use epochstore_protocol::timeouts::REVOCATION_TIMEOUT;
 use epochstore_protocol::{
     Compression, ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role,
-    SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId,
+    SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId, ServerState, Weight,
 };
 use epochstore_transport::{Connector, Credential, Payload, PoolFile, ReplyFuture};
 use futures::StreamExt;
@@ -95,19 +95,39 @@ impl Pool {
         self.update_service(PoolRequest::Extend(servers)).await
     }
 
-    /// Starts moving all data off `servers`, which keep serving it meanwhile.
+    /// Starts moving all data off `servers`, which keep serving it meanwhile. Fails if it does not fit on the others.
     pub async fn drain_servers(&self, servers: Vec<ServerId>) -> Result<()> {
+        self.check_removal(&servers, ServerState::Draining).await?;
         self.update_service(PoolRequest::Drain(servers)).await
     }
 
-    /// Removes `servers` from the pool at once. Their data is rebuilt from redundancy.
+    /// Removes `servers` from the pool at once. Their data is rebuilt from redundancy. Fails if that of the servers
+    /// that are up does not fit on the others.
     pub async fn exclude_servers(&self, servers: Vec<ServerId>) -> Result<()> {
+        self.check_removal(&servers, ServerState::Excluded).await?;
         self.update_service(PoolRequest::Exclude(servers)).await
     }
 
     /// Returns drained or excluded servers to the pool.
     pub async fn reintegrate_servers(&self, servers: Vec<ServerId>) -> Result<()> {
         self.update_service(PoolRequest::Reintegrate(servers)).await
+    }
+
+    /// Gives `servers` a weight, and starts moving data until every server has its share. Fails if a share does not fit.
+    pub async fn set_weight(&self, servers: Vec<ServerId>, weight: Weight) -> Result<()> {
+        self.check_capacity(|map| Ok(map.set_weight(&servers, weight)?)).await?;
+        self.update_service(PoolRequest::SetWeight(servers, weight)).await
+    }
+
+    /// The data of a server that is not up moves with or without its removal.
+    async fn check_removal(&self, servers: &[ServerId], state: ServerState) -> Result<()> {
+        self.check_capacity(|map| {
+            let entries = (0..).map(ServerId).zip(&mut map.servers);
+            let removed = entries.filter(|(server, entry)| servers.contains(server) && entry.state.is_up());
+            removed.for_each(|(_, entry)| entry.state = state);
+            Ok(())
+        })
+        .await
     }
 
     /// Bounds the bytes of a container's fragments, parity included, or with `None` removes its quota. Stored data stays.
@@ -206,7 +226,7 @@ impl Pool {
     }
 
     /// The map of an idle connection lacks the servers that have joined since.
-    async fn fetch_current_placement(&self) -> Result<Arc<Placement>> {
+    pub(crate) async fn fetch_current_placement(&self) -> Result<Arc<Placement>> {
         let map_version = self.fetch_service_status().await?.map_version;
         Ok(self.get_session().wait_for_map(map_version).await?)
     }

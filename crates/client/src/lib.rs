@@ -55,7 +55,7 @@ pub use bytes::Bytes;
 pub use container::{Container, ContainerHandle};
 pub use epochstore_protocol::{
     Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, NewServer,
-    ObjectId, Redundancy, ServerId, ServerState, Snapshot, ValueKey,
+    ObjectId, Redundancy, ServerId, ServerState, Snapshot, ValueKey, Weight,
 };
 pub use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse, Predecessor, SessionOptions, WaitTotals};
 pub use epochstore_transport::PoolFile;

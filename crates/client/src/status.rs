@@ -1,5 +1,6 @@
 //! The state of a whole pool, aggregated from what each reachable server reports.
 
+mod capacity;
 mod health;
 mod space;
 mod times;
@@ -12,15 +13,15 @@ use std::time::Duration;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT,
-    PoolReply, PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus, SlowEvidence,
-    StorageStatus, TargetSpace,
+    PoolMap, PoolReply, PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus,
+    SlowEvidence, StorageStatus, TargetSpace,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 pub use self::health::Health;
-use self::health::{assess_health, list_problems};
+use self::health::{assess_health, describe_imbalance, list_problems};
 pub use self::space::Space;
 use self::times::describe_time_offset;
 use crate::support::reject_reply;
@@ -62,6 +63,10 @@ pub struct PoolStatus {
     pub tolerated_failure_count: usize,
     /// The same for whole fault domains, whichever they are.
     pub tolerated_domain_failure_count: usize,
+    /// The groups of the server that has the most for its weight, divided by its share of them.
+    pub imbalance: f64,
+    /// Whether the pool service has yet to examine or change the placement table.
+    pub is_rebalancing: bool,
     /// The leader of the pool service, if it answered.
     pub service_leader: Option<ServerId>,
     /// The voters of the pool service.
@@ -174,6 +179,10 @@ pub struct ServerSummary {
     pub slow_evidence: Option<SlowEvidence>,
     /// Count of its process starts.
     pub incarnation: u32,
+    /// Its weight.
+    pub weight: f64,
+    /// Count of the groups of which it is a member, and no substitute.
+    pub group_count: usize,
     /// Count of the groups that it leads and serves.
     pub led_group_count: usize,
     /// Its space and I/O counters, if it answered.
@@ -198,17 +207,14 @@ impl Pool {
         let session = self.get_session();
         let placement = session.refresh_map().await?;
         let map = placement.get_map();
-        let reachable = map.iter_servers().filter(|(_, entry)| entry.is_reachable());
-        let requests: Vec<_> =
-            reachable.map(|(server, _)| tolerate_failure(self.fetch_server_status(server))).collect();
         let start_time = Instant::now();
         let (reports, service, records, times) = tokio::join!(
-            join_all(requests),
+            self.fetch_server_statuses(map),
             tolerate_failure(self.fetch_service_status()),
             tolerate_failure(self.list_containers()),
             tolerate_failure(self.fetch_times())
         );
-        let mut reports: Vec<_> = reports.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+        let mut reports = reports?;
         // A leader may have answered this much earlier than the holder.
         for age in reports.iter_mut().filter_map(|report| report.inventory_report_age.as_mut()) {
             *age = age.saturating_sub(start_time.elapsed());
@@ -220,6 +226,13 @@ impl Pool {
         status.problems.extend(times?.and_then(describe_time_offset));
         status.health = assess_health(&status);
         Ok(status)
+    }
+
+    /// Returns the reports of the reachable servers that answer.
+    async fn fetch_server_statuses(&self, map: &PoolMap) -> Result<Vec<ServerStatus>> {
+        let reachable = map.iter_servers().filter(|(_, entry)| entry.is_reachable());
+        let requests = Vec::from_iter(reachable.map(|(server, _)| tolerate_failure(self.fetch_server_status(server))));
+        join_all(requests).await.into_iter().filter_map(Result::transpose).collect()
     }
 
     async fn fetch_server_status(&self, server: ServerId) -> Result<ServerStatus> {
@@ -252,8 +265,9 @@ fn aggregate_status(
     service: Option<ServiceStatus>,
     records: &[Arc<ContainerRecord>],
 ) -> PoolStatus {
-    let map = placement.get_map();
+    let (map, balance) = (placement.get_map(), placement.compute_balance());
     let mut status = PoolStatus {
+        imbalance: balance.imbalance,
         pool_id: map.parameters.pool.to_string(),
         map_version: map.version.0,
         group_count: map.parameters.group_count.into(),
@@ -296,6 +310,8 @@ fn aggregate_status(
             },
             slow_evidence: report.and_then(|report| report.slow_evidence),
             incarnation: entry.incarnation.0,
+            weight: map.get_weight(id).to_number(),
+            group_count: balance.group_counts[id.0 as usize],
             led_group_count: report.map_or(0, |report| report.groups.len()),
             storage: report.map(|report| report.storage),
             devices: report.map(|report| report.devices.clone()).unwrap_or_default(),
@@ -331,6 +347,7 @@ fn aggregate_status(
     if let Some(service) = service {
         status.service_leader = Some(service.leader);
         status.service_voters = service.voters;
+        status.is_rebalancing = service.is_rebalancing;
         status.flapping_servers = service.flapping_servers;
         status.catalog_usage = service.catalog_usage;
         for space in &mut status.containers {
@@ -338,6 +355,7 @@ fn aggregate_status(
         }
     }
     status.problems = list_problems(reports, &status.catalog_usage);
+    status.problems.extend(describe_imbalance(&balance).filter(|_| !status.is_rebalancing));
     if !status.flapping_servers.is_empty() {
         let servers = Vec::from_iter(status.flapping_servers.iter().map(ServerId::to_string)).join(", ");
         status.problems.push(format!("flapping link, kept down until its outages end: server {servers}"));
@@ -425,7 +443,7 @@ fn resolve_metrics_address(metrics_address: &str, server_address: &str) -> Optio
 #[cfg(test)]
 mod tests {
     use epochstore_protocol::{
-        ContainerUsage, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolMap, PoolParameters, ServerEntry,
+        ContainerUsage, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolParameters, ServerEntry,
     };
 
     use super::*;
@@ -442,7 +460,7 @@ mod tests {
             changed_version: MAP_VERSION,
         };
         let parameters = PoolParameters { pool: PoolId(1), group_count: 6, initial_server_count: 6 };
-        let map = PoolMap { parameters, version: MAP_VERSION, servers: vec![entry; 6] };
+        let map = PoolMap { parameters, version: MAP_VERSION, servers: vec![entry; 6], table: None };
         let usage = ContainerUsage { container: ContainerId(1), index_entry_count: 10, ..Default::default() };
         let reports = (0..6).map(|index| ServerStatus {
             instance: map.get_instance(ServerId(index.into())).unwrap(),
@@ -466,6 +484,7 @@ mod tests {
         let voters = (0..5).map(ServerId).collect();
         let service = ServiceStatus {
             flapping_servers: vec![],
+            is_rebalancing: false,
             leader: ServerId(0),
             voters,
             map_version: MAP_VERSION,
@@ -545,6 +564,7 @@ mod tests {
             let voters = (0..voter_count).map(ServerId).collect();
             let service = ServiceStatus {
                 flapping_servers: vec![],
+                is_rebalancing: false,
                 leader: ServerId(0),
                 voters,
                 map_version: MAP_VERSION,

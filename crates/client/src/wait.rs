@@ -146,6 +146,8 @@ impl AwaitedWork {
             Some(reason) => format!("{work} (rebuild waits because {reason})"),
             None => work,
         });
+        let rebuild_obstacle =
+            rebuild_obstacle.or_else(|| status.is_rebalancing.then(|| "the placement table is being balanced".into()));
         if self.map_version != status.map_version || rebuild_obstacle.is_some() {
             (self.map_version, self.stable_start_time) = (status.map_version, now);
         }

@@ -94,7 +94,7 @@ pub(crate) mod tests {
         };
         let parameters = PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: server_count };
         let servers = (0..server_count).map(create_entry).collect();
-        Placement::new(Arc::new(PoolMap { parameters, version: MapVersion(1), servers }))
+        Placement::new(Arc::new(PoolMap { parameters, version: MapVersion(1), servers, table: None }))
     }
 
     pub(crate) fn create_stripe(server_count: u32, data_count: u8) -> StripeLocation {

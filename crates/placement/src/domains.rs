@@ -46,6 +46,11 @@ impl FaultDomains {
         (1..=loss_count_max).take_while(is_tolerated).count()
     }
 
+    /// Returns the most of `servers` that are in one fault domain.
+    pub(crate) fn count_in_largest_domain(&self, servers: &[ServerId]) -> usize {
+        servers.iter().map(|&server| self.count_in_domain(servers, server)).max().unwrap_or(0)
+    }
+
     /// Returns how many of `servers` are in the fault domain of `server`.
     pub(crate) fn count_in_domain(&self, servers: &[ServerId], server: ServerId) -> usize {
         let domain = self.get_domain(server);

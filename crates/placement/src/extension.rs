@@ -1,4 +1,6 @@
-//! Adds the servers that joined after pool creation to the preference lists, one by one in id order.
+//! Replays the extensions of a pool that has no placement table yet, which gives that pool its first table.
+//!
+//! It adds the servers that joined after pool creation to the preference lists, one by one in id order.
 //!
 //! After each server, every role (member, index replica, leader) has the limit per fault domain of a new pool, and the
 //! most even load that the limit allows. Nearly all slots that move go to the new server. The others are the steps of

@@ -8,13 +8,13 @@ use epochstore_protocol::{FragmentId, GroupId, PoolMap, ServerId, ServerState};
 use crate::Placement;
 
 /// Gives each fragment's *homes*: the servers on which it is placed while none is down or slow, in the pool at its creation,
-/// with all extensions, and also with all exclusions. A rebuild does not change them.
+/// with all extensions, also with all exclusions, and under the placement table. A rebuild does not change them.
 pub struct HomePlacement(Vec<Placement>);
 
 impl HomePlacement {
     /// Derives the earlier placements from the current `map`.
     pub fn new(map: &PoolMap) -> Self {
-        let (mut extended, mut current) = (map.clone(), map.clone());
+        let (mut extended, mut current) = (PoolMap { table: None, ..map.clone() }, map.clone());
         extended.servers.iter_mut().for_each(|entry| entry.state = ServerState::Up);
         for entry in &mut current.servers {
             if !matches!(entry.state, ServerState::Draining | ServerState::Excluded) {
@@ -23,7 +23,7 @@ impl HomePlacement {
         }
         let mut initial = extended.clone();
         initial.servers.truncate(map.parameters.initial_server_count as usize);
-        let mut maps = vec![initial, extended, current];
+        let mut maps = vec![initial, extended, PoolMap { table: None, ..current.clone() }, current];
         maps.dedup();
         Self(maps.into_iter().map(Arc::new).map(Placement::new).collect())
     }

@@ -1,23 +1,26 @@
 //! Computed, balanced placement of chunks on groups and of groups on servers.
 //!
-//! Each group has a preference list over all servers, which depends only on the pool's parameters, its fault domains,
-//! and the last added server that has started. Its members are the first 18 servers on the list that are up, and its
-//! index replicas are the first four. A failure therefore replaces at most one member and one replica, and a backup
-//! succeeds a failed leader.
+//! Each group has a preference list over all servers. It begins with the group's row in the map's placement table, or
+//! else with the row that the pool's creation gave it. The members are the first 18 servers on the list that are up, and
+//! the index replicas are the first four. A failure therefore replaces at most one member and one replica, and a backup
+//! succeeds a failed leader. The pool service keeps the table balanced with [`plan_table_change`].
 //!
 //! The groups of chunks and keys are part of the stored format. The index records the holders of stored data, so other
 //! layouts would keep it readable, but move it. `tests/golden.rs` fails if either changes.
 
 mod assignment;
+mod balancer;
 mod domains;
 mod extension;
 mod hash;
 mod home;
 mod initial;
 mod layout;
+mod preferences;
+mod rebalancing;
+mod shares;
 mod slow_servers;
 mod spares;
-mod table;
 
 use std::sync::{Arc, OnceLock};
 
@@ -26,7 +29,9 @@ use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolM
 use crate::hash::{choose_index, hash_bytes, hash_words};
 pub use crate::home::{HomeCounts, HomePlacement};
 pub use crate::layout::GroupLayout;
-use crate::table::PreferenceTable;
+use crate::preferences::PreferenceTable;
+pub use crate::rebalancing::{changes_only_spares, compute_final_map, create_first_table, plan_table_change};
+pub use crate::shares::Balance;
 
 /// A new pool has at least this many groups, so that it can grow to this many servers with a leader on each.
 const GROUP_COUNT_MIN: usize = 64;
@@ -47,9 +52,10 @@ pub fn choose_group_count(server_count: usize) -> u16 {
 /// arrays of a container. That is as balanced as all groups, and more of a client's small writes share a stripe.
 pub fn make_array_object(map: &PoolMap, random_number: u128) -> ObjectId {
     let spread = SPREAD_MIN.next_multiple_of(map.servers.len().max(1));
-    let is_extended = map.servers.len() != map.parameters.initial_server_count as usize;
+    // Only the rows of the pool's creation balance each run of one group per server.
+    let is_changed = map.servers.len() != map.parameters.initial_server_count as usize || map.table.is_some();
     match u8::try_from(spread) {
-        Ok(spread) if !is_extended && 2 * u16::from(spread) <= map.parameters.group_count => {
+        Ok(spread) if !is_changed && 2 * u16::from(spread) <= map.parameters.group_count => {
             ObjectId(u128::from(u16::from_be_bytes([SPREAD_TAG, spread])) << 112 | random_number >> 16)
         }
         _ => ObjectId(0b11 << 126 | random_number),
@@ -139,6 +145,13 @@ impl Placement {
         loss_count_max: usize,
     ) -> usize {
         self.get_table().get_domains().count_tolerated_failures(servers.into_iter(), loss_count_max)
+    }
+
+    /// Compares the slots of the servers that are up with their weights.
+    pub fn compute_balance(&self) -> Balance {
+        let rows =
+            (0..self.map.parameters.group_count).map(|group| self.get_layout(GroupId(group)).get_regular_members());
+        Balance::new(&self.map, self.get_table().get_domains(), &Vec::from_iter(rows))
     }
 
     fn get_table(&self) -> &PreferenceTable {

@@ -294,7 +294,7 @@ mod tests {
             changed_version: version,
         };
         let parameters = PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: 1 };
-        let map = PoolMap { parameters, version, servers: vec![entry] };
+        let map = PoolMap { parameters, version, servers: vec![entry], table: None };
         let stamp = MapStamp { digest: compute_map_digest(&map), ..MapStamp::default() };
         Publication { map: Some(Arc::new(map)), stamp, ..Publication::default() }
     }

@@ -378,6 +378,7 @@ mod tests {
             changed_version: MapVersion(version),
         };
         let map = PoolMap {
+            table: None,
             parameters: PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: 3 },
             version: MapVersion(changed_versions.into_iter().max().unwrap()),
             servers: changed_versions.map(make_entry).to_vec(),

@@ -1,13 +1,23 @@
 //! The versioned list of servers.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
 
-use crate::{Error, Incarnation, MapVersion, PoolId, Result, ServerId, ServerInstance};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{
+    Error, GROUP_COUNT_MAX, Incarnation, MapVersion, PlacementTable, PoolId, Result, ServerId, ServerInstance,
+    TableChange, Weight,
+};
 
 /// The smallest pool that can be created.
 pub const SERVER_COUNT_MIN: usize = 5;
 /// Upper bound of the entries in a pool map.
 pub const SERVER_COUNT_MAX: usize = 16_384;
+/// Set in the encoded `group_count` of a map whose table follows its servers. Other maps have the encoding of disk format 1.
+const TABLE_FLAG: u16 = 1 << 15;
+const _: () = assert!(GROUP_COUNT_MAX < TABLE_FLAG as usize);
 
 /// Whether a server takes part in the pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +101,7 @@ pub struct PoolParameters {
 }
 
 /// The servers of a pool at one version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PoolMap {
     /// The fixed parameters.
     pub parameters: PoolParameters,
@@ -99,6 +109,48 @@ pub struct PoolMap {
     pub version: MapVersion,
     /// The servers, by id.
     pub servers: Vec<ServerEntry>,
+    /// `None` until the pool service first changes the placement.
+    pub table: Option<Arc<PlacementTable>>,
+}
+
+impl Serialize for PoolMap {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Some(table) = &self.table else {
+            return (self.parameters, self.version, &self.servers).serialize(serializer);
+        };
+        let parameters = PoolParameters { group_count: self.parameters.group_count | TABLE_FLAG, ..self.parameters };
+        (parameters, self.version, &self.servers, table).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PoolMap {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(4, MapVisitor)
+    }
+}
+
+struct MapVisitor;
+
+impl<'de> Visitor<'de> for MapVisitor {
+    type Value = PoolMap;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a pool map")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<PoolMap, A::Error> {
+        let create_error = || de::Error::custom("the pool map is truncated");
+        let mut map = PoolMap::new(fields.next_element()?.ok_or_else(create_error)?);
+        map.version = fields.next_element()?.ok_or_else(create_error)?;
+        map.servers = fields.next_element()?.ok_or_else(create_error)?;
+        if map.parameters.group_count & TABLE_FLAG != 0 {
+            map.parameters.group_count ^= TABLE_FLAG;
+            let table: PlacementTable = fields.next_element()?.ok_or_else(create_error)?;
+            table.validate_rows(map.parameters.group_count, map.servers.len()).map_err(de::Error::custom)?;
+            map.table = Some(Arc::new(table));
+        }
+        Ok(map)
+    }
 }
 
 /// The entries of a pool map that changed after `base_version`.
@@ -112,12 +164,14 @@ pub struct MapDelta {
     pub version: MapVersion,
     /// The changed entries, in ascending order.
     pub servers: Vec<(ServerId, ServerEntry)>,
+    /// The changed entries of the table, if the resulting map has one.
+    pub table: Option<Box<PlacementTable>>,
 }
 
 impl PoolMap {
     /// Returns the map that precedes version 1.
     pub fn new(parameters: PoolParameters) -> Self {
-        Self { parameters, version: MapVersion(0), servers: Vec::new() }
+        Self { parameters, version: MapVersion(0), servers: Vec::new(), table: None }
     }
 
     /// Returns a server's entry.
@@ -145,11 +199,51 @@ impl PoolMap {
         (0..).map(ServerId).zip(&self.servers)
     }
 
+    /// Returns the weight of `server`.
+    pub fn get_weight(&self, server: ServerId) -> Weight {
+        self.table.as_ref().map(|table| table.get_weight(server)).unwrap_or_default()
+    }
+
+    /// Applies `change` as the next version. Fails if it was computed for another version than this one.
+    pub fn change_table(&mut self, change: &TableChange) -> Result<()> {
+        if change.map_version != self.version {
+            return Err(Error::Unavailable(format!(
+                "the placement table's change is for map_version={}, but the pool is at {}",
+                change.map_version, self.version
+            )));
+        }
+        let version = self.get_next_version();
+        let mut table = self.table.as_deref().cloned().unwrap_or_else(|| PlacementTable::new(version));
+        table.apply_change(version, change);
+        table.validate_rows(self.parameters.group_count, self.servers.len())?;
+        (self.version, self.table) = (version, Some(Arc::new(table)));
+        Ok(())
+    }
+
+    /// Gives `servers` a weight in the next version, unless they have it. The map must have a table.
+    pub fn set_weight(&mut self, servers: &[ServerId], weight: Weight) -> Result<()> {
+        let version = self.get_next_version();
+        let table = self.table.as_mut().ok_or_else(|| Error::Unavailable("the pool map has no table yet".into()))?;
+        for &server in servers {
+            if table.get_weight(server) != weight {
+                Arc::make_mut(table).set_weight(version, server, weight);
+                self.version = version;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the version that the next change creates.
+    pub fn get_next_version(&self) -> MapVersion {
+        MapVersion(self.version.0.saturating_add(1))
+    }
+
     /// Returns what a holder of `base_version` lacks.
     pub fn compute_delta(&self, base_version: MapVersion) -> MapDelta {
         let changed = self.iter_servers().filter(|(_, entry)| entry.changed_version > base_version);
         let servers = changed.map(|(server, entry)| (server, entry.clone())).collect();
-        MapDelta { parameters: self.parameters, base_version, version: self.version, servers }
+        let table = self.table.as_ref().map(|table| Box::new(table.compute_delta(base_version)));
+        MapDelta { parameters: self.parameters, base_version, version: self.version, servers, table }
     }
 
     /// Returns the map after `delta`, or `None` if `delta` is not newer.
@@ -171,6 +265,8 @@ impl PoolMap {
                 _ => return Err(Error::Malformed(format!("map delta skips the entries before server {server}"))),
             }
         }
-        Ok(Some(Self { parameters: self.parameters, version: delta.version, servers }))
+        delta.table.iter().try_for_each(|table| table.validate_rows(self.parameters.group_count, servers.len()))?;
+        let table = delta.table.as_ref().map(|table| PlacementTable::apply_delta(self.table.as_ref(), table));
+        Ok(Some(Self { parameters: self.parameters, version: delta.version, servers, table }))
     }
 }

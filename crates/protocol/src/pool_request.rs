@@ -331,6 +331,8 @@ pub enum PoolRequest {
         /// Its new setting.
         compression: Compression,
     },
+    /// Gives the servers a weight, to which the pool service then balances their groups. Answered by `Done`.
+    SetWeight(Vec<ServerId>, crate::Weight),
 }
 
 /// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.
@@ -375,6 +377,8 @@ pub struct ServiceStatus {
     pub quotas: Arc<BTreeMap<ContainerId, Quota>>,
     /// The servers whose links have repeated outages, in ascending order.
     pub flapping_servers: Vec<ServerId>,
+    /// Whether the placement table of `map_version` is yet to be examined or changed.
+    pub is_rebalancing: bool,
 }
 
 /// A server's values of the times that all servers share.

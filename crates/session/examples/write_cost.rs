@@ -90,8 +90,12 @@ fn start_servers(server_count: u32, sync_interval: Duration) -> Result<PoolFile>
     };
     let group_count = choose_group_count(addresses.len());
     let parameters = PoolParameters { pool: credential.claims.pool, group_count, initial_server_count: server_count };
-    let map =
-        Arc::new(PoolMap { parameters, version: MapVersion(1), servers: addresses.iter().map(make_entry).collect() });
+    let map = Arc::new(PoolMap {
+        parameters,
+        version: MapVersion(1),
+        servers: addresses.iter().map(make_entry).collect(),
+        table: None,
+    });
     for (server, listener) in (0..).map(ServerId).zip(listeners) {
         let service = Arc::new(DiscardingServer { map: map.clone(), server, unsynced: Default::default() });
         tokio::spawn(service.clone().acknowledge_fragments(sync_interval));

@@ -121,9 +121,11 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
     let is_short = |lifetime: Duration| lifetime <= READ_ONLY_SNAPSHOT_LIFETIME_MAX;
     match *request {
         PoolRequest::Format { .. } => ("formatting the pool", Right::Administer),
-        PoolRequest::Extend(_) | PoolRequest::Drain(_) | PoolRequest::Exclude(_) | PoolRequest::Reintegrate(_) => {
-            ("changing the pool's servers", Right::Administer)
-        }
+        PoolRequest::Extend(_)
+        | PoolRequest::Drain(_)
+        | PoolRequest::Exclude(_)
+        | PoolRequest::Reintegrate(_)
+        | PoolRequest::SetWeight(..) => ("changing the pool's servers", Right::Administer),
         PoolRequest::GetServiceStatus => ("reading the pool service's status", Right::Administer),
         PoolRequest::ReportUnreachable { .. } => ("reporting an unreachable server", Right::Connect),
         PoolRequest::CreateContainer { .. } => ("creating a container", Right::Administer),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
-use epochstore_client::{Pool, ServerId};
+use epochstore_client::{Pool, ServerId, Weight};
 use epochstore_local_cluster::{
     POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory, write_key_files,
 };
@@ -63,6 +63,13 @@ pub enum Command {
     Exclude(ServerSelection),
     /// Return drained or excluded servers to the pool
     Reintegrate(ServerSelection),
+    /// Set the share of the data and traffic that servers get. `wait` returns when they have it
+    SetWeight {
+        /// From 0.01 to 1000, relative to the other servers' weights. A new server has 1
+        weight: Weight,
+        #[command(flatten)]
+        selection: ServerSelection,
+    },
     /// Verify everything that the servers store, and repair what is corrupt. Fails if data is unreadable
     Scrub,
     /// List the checkpoints, files and arrays that the pool knows to be unreadable, and fail if there are any
@@ -106,8 +113,11 @@ impl NewServers {
 #[derive(clap::Args)]
 pub struct ServerSelection {
     /// Server ids or addresses, as `status --servers` lists them
-    #[arg(required = true, value_name = "SERVER", value_delimiter = ',')]
+    #[arg(required_unless_present = "fault_domains", value_name = "SERVER", value_delimiter = ',')]
     servers: Vec<String>,
+    /// All servers of this fault domain. Repeat it for each domain
+    #[arg(long = "domain", value_name = "FAULT_DOMAIN")]
+    fault_domains: Vec<String>,
 }
 
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -148,6 +158,10 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Reintegrate(selection) => {
             let (pool, servers) = resolve_servers(context, selection).await?;
             Ok(pool.reintegrate_servers(servers).await?)
+        }
+        Command::SetWeight { weight, selection } => {
+            let (pool, servers) = resolve_servers(context, selection).await?;
+            Ok(pool.set_weight(servers, weight).await?)
         }
         Command::Recover { lost_servers, is_loss_accepted } => {
             recover_service(context, &join_server_lists(lost_servers), is_loss_accepted).await
@@ -248,6 +262,12 @@ async fn resolve_servers(context: &Context, selection: ServerSelection) -> Resul
         let server = by_id.or_else(|| map.find_server(text).map(|(server, _)| server));
         server.with_context(|| format!("the pool has no server {text:?}; see `epochstore status --servers`"))
     };
-    let servers = selection.servers.iter().map(resolve).collect::<Result<_>>()?;
+    let mut servers: Vec<_> = selection.servers.iter().map(resolve).collect::<Result<_>>()?;
+    for name in &selection.fault_domains {
+        let members = map.iter_servers().filter(|(_, entry)| !name.is_empty() && entry.fault_domain == *name);
+        let members = Vec::from_iter(members.map(|(server, _)| server));
+        ensure!(!members.is_empty(), "the pool has no fault domain {name:?}; see `epochstore status --servers`");
+        servers.extend(members);
+    }
     Ok((pool, servers))
 }

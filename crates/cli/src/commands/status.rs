@@ -65,6 +65,7 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
         ("problems", (!status.problems.is_empty()).then(|| status.problems.join(&format!("\n{:14}", "")))),
         ("servers", Some(servers)),
         ("fault domains", describe_fault_domains(status)),
+        ("balance", describe_balance(status)),
         ("down", describe_servers(status, &status.down_servers)),
         ("unresponsive", describe_servers(status, &status.unresponsive_servers)),
         ("slow", describe_servers(status, &status.slow_servers)),
@@ -90,8 +91,19 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
         sections.push(format_table(header, status.containers.iter().map(format_container_row).collect()));
     }
     if is_server_table_shown {
-        let header =
-            ["SERVER", "ADDRESS", "FAULT_DOMAIN", "STATE", "LED_GROUPS", "USED", "AVAILABLE", "COMMIT", "METRICS"];
+        let header = [
+            "SERVER",
+            "ADDRESS",
+            "FAULT_DOMAIN",
+            "STATE",
+            "WEIGHT",
+            "GROUPS",
+            "LED_GROUPS",
+            "USED",
+            "AVAILABLE",
+            "COMMIT",
+            "METRICS",
+        ];
         sections.push(format_table(header, status.servers.iter().map(format_server_row).collect()));
     }
     sections.join("\n\n")
@@ -121,6 +133,12 @@ fn describe_fault_domains(status: &PoolStatus) -> Option<String> {
     let domain_count = named_count + names.filter(|name| name.is_empty()).count();
     let tolerance = describe_tolerance(status.tolerated_domain_failure_count, "domain");
     (named_count > 0).then(|| format!("{domain_count} up; {tolerance}"))
+}
+
+fn describe_balance(status: &PoolStatus) -> Option<String> {
+    let suffix = if status.is_rebalancing { "; rebalancing" } else { "" };
+    (status.imbalance >= 1.005)
+        .then(|| format!("the busiest server has {:.2} times its share{suffix}", status.imbalance))
 }
 
 fn describe_tolerance(failure_count: usize, unit: &str) -> String {
@@ -187,13 +205,15 @@ fn format_container_row(space: &ContainerSpace) -> [String; 6] {
     ]
 }
 
-fn format_server_row(server: &ServerSummary) -> [String; 9] {
+fn format_server_row(server: &ServerSummary) -> [String; 11] {
     let or_dash = |value: Option<String>| value.filter(|text| !text.is_empty()).unwrap_or_else(|| "-".to_owned());
     [
         server.id.to_string(),
         server.address.clone(),
         or_dash(Some(server.fault_domain.clone())),
         format!("{:?}", server.state).to_lowercase(),
+        server.weight.to_string(),
+        server.group_count.to_string(),
         server.led_group_count.to_string(),
         or_dash(server.storage.map(|storage| format_bytes(storage.used_bytes))),
         or_dash(server.storage.map(|storage| format_bytes(storage.available_bytes))),

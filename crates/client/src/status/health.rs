@@ -1,5 +1,6 @@
 //! The verdict on a pool, and the conditions that refuse or delay its clients' operations.
 
+use epochstore_placement::Balance;
 use epochstore_protocol::{CatalogUsage, DeviceState, ServerStatus, VOTER_COUNT};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +105,18 @@ pub(super) fn list_problems(reports: &[ServerStatus], catalog_usage: &[CatalogUs
         .flatten()
         .chain(full_usages.map(|usage| format!("the catalog is full: {usage}")))
         .collect()
+}
+
+pub(super) fn describe_imbalance(balance: &Balance) -> Option<String> {
+    let server = balance.busiest_server.filter(|_| balance.is_excessive)?;
+    let remedy = match balance.is_caused_by_domains {
+        true => {
+            "an even placement would not survive the loss of a fault domain; give the domains equal total weights, or \
+             add a domain"
+        }
+        false => "start or exclude the down servers",
+    };
+    Some(format!("imbalance: server {server} has {:.2} times its share of the groups; {remedy}", balance.imbalance))
 }
 
 /// Lists the devices of a server for which `describe_state` returns a text, if there are any.

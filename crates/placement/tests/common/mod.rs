@@ -21,7 +21,7 @@ pub fn create_map(initial_server_count: usize, server_count: usize, domain_count
         group_count: choose_group_count(initial_server_count),
         initial_server_count: initial_server_count as u32,
     };
-    PoolMap { parameters, version: MapVersion(1), servers: (0..server_count).map(create_entry).collect() }
+    PoolMap { parameters, version: MapVersion(1), servers: (0..server_count).map(create_entry).collect(), table: None }
 }
 
 /// Returns the layouts of all groups.

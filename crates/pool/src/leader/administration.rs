@@ -54,6 +54,10 @@ impl Leader {
             }
             _ => None,
         };
+        // Without a table, an added server would take its slots as in a pool of an earlier disk format.
+        if matches!(request, PoolRequest::Extend(_) | PoolRequest::SetWeight(..)) {
+            self.create_table().await?;
+        }
         self.commit_operation(replacement.map_or(Operation::ExecuteAs(caller, request), Operation::ChangeServers)).await
     }
 

@@ -1,15 +1,14 @@
 //! Refuses an extension after which the pool would no longer survive the loss of a fault domain, and the reintegration
 //! of a server whose absence an extension has relied on.
 
-use std::sync::Arc;
-
-use epochstore_placement::Placement;
+use epochstore_placement::{Placement, compute_final_map, create_first_table};
 use epochstore_protocol::{
     DownCounts, Error, FailureUnit, GroupId, Incarnation, NewServer, PARITY_FRAGMENT_COUNT, PoolMap, Result,
     SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerEntry, ServerId, ServerState,
 };
 
 use super::Leader;
+use super::table::run_computation;
 use crate::state::ServerChange;
 
 impl Leader {
@@ -20,12 +19,11 @@ impl Leader {
         reintegrated: Vec<ServerId>,
     ) -> Result<Option<ServerChange>> {
         let (map, assigned_map) = (self.get_map()?, self.build_assigned_map()?);
-        // The layouts of a large extension take longer to compute than this thread may leave probes unanswered.
-        let verdict = tokio::task::spawn_blocking(move || {
+        let verdict = run_computation(move || {
             let replaced = check_domain_tolerance(&map, &assigned_map, &additions, &reintegrated)?;
             Ok((!replaced.is_empty()).then_some(ServerChange::Replace { additions, reintegrated, replaced }))
         });
-        verdict.await.map_err(|error| Error::Unavailable(format!("the extension was not checked: {error}")))?
+        verdict.await?
     }
 }
 
@@ -37,6 +35,9 @@ fn check_domain_tolerance(
     reintegrated: &[ServerId],
 ) -> Result<Vec<ServerId>> {
     let (mut extended_map, mut joined_domains) = (assigned_map.clone(), Vec::new());
+    if map.table.is_none() {
+        extended_map.change_table(&create_first_table(map))?;
+    }
     let mut earlier_count = map.parameters.initial_server_count as usize;
     for index in reintegrated.iter().map(|server| server.0 as usize) {
         if let Some(entry) = extended_map.servers.get_mut(index).filter(|entry| entry.state != ServerState::Up) {
@@ -62,7 +63,8 @@ fn check_domain_tolerance(
     }
     // A removal can always be undone if the pool lacked the tolerance before it, without the servers that came later.
     let earlier_servers = extended_map.servers.iter().take(earlier_count).cloned().collect();
-    if !reintegrated.is_empty() && !tolerates_domain_failure(PoolMap { servers: earlier_servers, ..*map }) {
+    if !reintegrated.is_empty() && !tolerates_domain_failure(PoolMap { servers: earlier_servers, table: None, ..*map })
+    {
         return Ok(Vec::new());
     }
 
@@ -102,7 +104,8 @@ fn tolerates_domain_failure(mut map: PoolMap) -> bool {
     if DownCounts::new(&map, &[]).count_allowed_failures(FailureUnit::Domain, 1) == 0 {
         return false;
     }
-    let placement = Placement::new(Arc::new(map));
+    let is_assigned = Vec::from_iter(map.servers.iter().map(|entry| entry.state.is_up()));
+    let placement = Placement::new(compute_final_map(map, |server| is_assigned[server.0 as usize]));
     (0..placement.get_map().parameters.group_count).all(|group| {
         let members = placement.get_layout(GroupId(group)).members.iter().copied();
         placement.count_tolerated_domain_failures(members, PARITY_FRAGMENT_COUNT) > 0

@@ -11,6 +11,7 @@ mod poll_sets;
 mod redundancy;
 mod replication;
 mod speed;
+mod table;
 mod unused;
 mod voters;
 
@@ -66,6 +67,8 @@ pub(crate) struct Leader {
     pin_renewals: Mutex<abandoned_pins::PinRenewals>,
     ticket_count: AtomicU64,
     client_count: AtomicU64,
+    /// The last map version whose placement table has needed no change.
+    balanced_version: AtomicU64,
 }
 
 impl Leader {
@@ -98,6 +101,7 @@ impl Leader {
             pin_renewals: Mutex::new(abandoned_pins::PinRenewals::new(Instant::now())),
             ticket_count: AtomicU64::new(0),
             client_count: AtomicU64::new(0),
+            balanced_version: AtomicU64::new(0),
         };
         (Arc::new(leader), receiver)
     }
@@ -122,6 +126,7 @@ impl Leader {
             self.unmark_voters(node),
             self.track_unused_servers(node),
             self.maintain_poll_sets(node),
+            self.maintain_table(node),
             expire_pins
         );
     }
@@ -158,7 +163,11 @@ impl Leader {
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
         match request {
-            PoolRequest::Extend(_) | PoolRequest::Drain(_) | PoolRequest::Exclude(_) | PoolRequest::Reintegrate(_) => {
+            PoolRequest::Extend(_)
+            | PoolRequest::Drain(_)
+            | PoolRequest::Exclude(_)
+            | PoolRequest::Reintegrate(_)
+            | PoolRequest::SetWeight(..) => {
                 let reply = self.change_servers(node, caller, request, attempt).await?;
                 // The administrator may stop servers next.
                 self.remove_expired_poll_sets(node).await;
@@ -185,6 +194,7 @@ impl Leader {
                     catalog_usage,
                     quotas,
                     flapping_servers,
+                    is_rebalancing: self.balanced_version.load(Ordering::Relaxed) < map_version.0,
                 }))
             }
             PoolRequest::DrawClientIndexes(count) => {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Leader;
 use crate::node::Node;
 use crate::raft::Operation;
+use crate::state::ServerChange;
 use crate::{Caller, PoolState};
 
 /// How long the groups get to finish a failover. Together with one `STATUS_TIMEOUT` it fits in `LEADER_TIMEOUT`.
@@ -57,7 +58,14 @@ impl Leader {
             let verdict = groups.iter().try_for_each(|group| check_group(&map, &servers, group));
             if is_complete && verdict.is_ok() {
                 let (unused, used) = servers.iter().partition::<Vec<_>, _>(|&&server| is_unused(&map, &groups, server));
-                commit_exclusion(used).await?;
+                // The state machine counts every server as a loss of every group.
+                match used.len() > PARITY_FRAGMENT_COUNT && is_one_domain(&map, &used) {
+                    true => {
+                        self.commit_operation(Operation::ChangeServers(ServerChange::ExcludeDomain(map.version, used)))
+                            .await?
+                    }
+                    false => commit_exclusion(used).await?,
+                };
                 return self.commit_operation(Operation::ExcludeUnused(unused)).await;
             }
             if Instant::now() >= deadline {
@@ -146,6 +154,12 @@ fn is_reachable(map: &PoolMap, server: ServerId) -> bool {
 
 fn is_excluded(map: &PoolMap, server: ServerId) -> bool {
     map.get_server(server).is_some_and(|entry| entry.state == ServerState::Excluded)
+}
+
+fn is_one_domain(map: &PoolMap, servers: &[ServerId]) -> bool {
+    let names = servers.iter().map(|&server| map.get_server(server).map_or("", |entry| &entry.fault_domain));
+    let names = BTreeSet::from_iter(names);
+    names.len() == 1 && !names.contains("")
 }
 
 /// Returns whether `server` is drained or rebuilt, and receives no new fragments.

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{Error, GroupId, GroupStatus, MapVersion, PoolMap, Result, ServerId};
+use epochstore_protocol::{GroupId, GroupStatus, MapVersion, PoolMap, Result, ServerId};
 use tokio::time::sleep;
 
 use super::Leader;
 use super::redundancy::fetch_group_statuses;
+use super::table::run_computation;
 use crate::PoolState;
 use crate::node::Node;
 use crate::raft::Operation;
@@ -55,8 +56,7 @@ impl PendingGroups {
         let placement = Placement::new(map.clone());
         let list_leaders =
             move || BTreeSet::from_iter(groups.iter().filter_map(|&group| placement.get_layout(group).get_leader()));
-        let leaders = tokio::task::spawn_blocking(list_leaders).await;
-        let leaders = leaders.map_err(|error| Error::Unavailable(format!("cannot compute the layouts: {error}")))?;
+        let leaders = run_computation(list_leaders).await?;
         let is_asked = |server| leaders.contains(&server);
         let statuses = fetch_group_statuses(&node.create_connector(), map, is_asked, STATUS_TIMEOUT).await;
         statuses.iter().for_each(|status| self.record_status(status));

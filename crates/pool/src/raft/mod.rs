@@ -131,7 +131,11 @@ impl Operation {
                 )
             }
             operation => {
-                matches!(operation, Self::ExcludeUnused(_) | Self::ChangeServers(ServerChange::Replace { .. }))
+                matches!(
+                    operation,
+                    Self::ExcludeUnused(_)
+                        | Self::ChangeServers(ServerChange::Replace { .. } | ServerChange::ExcludeDomain(..))
+                )
             }
         }
     }

@@ -26,7 +26,7 @@ use std::time::Duration;
 use epochstore_protocol::{
     AcceptedLoss, Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId,
     INDEX_REPLICA_COUNT, Incarnation, LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, RequestToken, Result,
-    ServerEntry, ServerId, ServerInstance, Snapshot,
+    ServerEntry, ServerId, ServerInstance, Snapshot, TableChange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -287,7 +287,13 @@ impl PoolState {
         self.former_poll_sets.clone().unwrap_or_default()
     }
 
-    pub(crate) fn build_assigned_map(&self) -> Option<PoolMap> {
+    /// Changes rows of the placement table, or creates it. Fails unless `change` is for the current map.
+    pub fn change_table(&mut self, change: TableChange) -> Result<()> {
+        self.change_servers(&ServerChange::ChangeTable(change))
+    }
+
+    /// Returns the map in which each server has the state that the administrator chose.
+    pub fn build_assigned_map(&self) -> Option<PoolMap> {
         self.servers.as_ref().map(ServerTable::build_assigned_map)
     }
 
@@ -377,6 +383,7 @@ impl PoolState {
             PoolRequest::Drain(servers) => self.get_servers_mut()?.drain_servers(servers)?,
             PoolRequest::Exclude(servers) => self.get_servers_mut()?.exclude_servers(servers)?,
             PoolRequest::Reintegrate(servers) => self.get_servers_mut()?.reintegrate_servers(servers)?,
+            PoolRequest::SetWeight(servers, weight) => self.get_servers_mut()?.set_weight(servers, *weight)?,
             PoolRequest::GetServiceStatus
             | PoolRequest::StoreCatalog
             | PoolRequest::GetTimes

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochstore_protocol::{
     DownCounts, Error, FailureUnit, GROUP_COUNT_MAX, Incarnation, MapVersion, NewServer, PARITY_FRAGMENT_COUNT, PoolId,
     PoolMap, PoolParameters, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerEntry, ServerId, ServerInstance,
-    ServerState, UP_COUNT_MIN,
+    ServerState, TableChange, UP_COUNT_MIN, Weight,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,10 @@ pub(crate) enum ServerChange {
     MarkUnused(Vec<(ServerId, MapVersion)>),
     /// Extends the pool, reintegrates servers, and drains those that they replace.
     Replace { additions: Vec<NewServer>, reintegrated: Vec<ServerId>, replaced: Vec<ServerId> },
+    /// Changes rows of the placement table, or creates it.
+    ChangeTable(TableChange),
+    /// Excludes servers of one fault domain, whose loss all groups survive under this map version.
+    ExcludeDomain(MapVersion, Vec<ServerId>),
 }
 
 /// What the pool service knows about a server beyond its map entry.
@@ -109,6 +113,10 @@ impl ServerTable {
         self.unused_servers.clear();
         let version = MapVersion(self.map.version.max(newest.version).0.saturating_add(LOST_VERSION_COUNT.into()));
         let map = Arc::make_mut(&mut self.map);
+        if newest.version >= map.version {
+            map.table.clone_from(&newest.table);
+        }
+        map.table.iter_mut().for_each(|table| Arc::make_mut(table).restart_history(version));
         map.version = version;
         map.servers.splice(..newest.servers.len().min(map.servers.len()), newest.servers.iter().cloned());
         self.records.resize(map.servers.len(), ServerRecord { assigned_state: ServerState::Up, process_token: None });
@@ -171,7 +179,7 @@ impl ServerTable {
                 "the pool would have {server_count} servers; the limit is {SERVER_COUNT_MAX}"
             )));
         }
-        let version = self.get_next_version();
+        let version = self.map.get_next_version();
         for NewServer { address, fault_domain } in additions {
             let map = Arc::make_mut(&mut self.map);
             map.version = version;
@@ -237,8 +245,13 @@ impl ServerTable {
         Ok(())
     }
 
+    pub fn set_weight(&mut self, servers: &[ServerId], weight: Weight) -> Result<()> {
+        self.resolve_servers(servers)?;
+        Arc::make_mut(&mut self.map).set_weight(servers, weight)
+    }
+
     pub fn change_membership(&mut self, changes: &[MembershipChange]) {
-        let version = self.get_next_version();
+        let version = self.map.get_next_version();
         for change in changes {
             let (MembershipChange::Register { previous: instance, .. }
             | MembershipChange::MarkDown(instance)
@@ -339,6 +352,15 @@ impl ServerTable {
                 table.assign_state(&table.resolve_servers(replaced)?, ServerState::Draining);
                 *self = table;
             }
+            ServerChange::ChangeTable(change) => Arc::make_mut(&mut self.map).change_table(change)?,
+            ServerChange::ExcludeDomain(map_version, servers) => {
+                if *map_version != self.map.version {
+                    return Err(Error::Unavailable(format!("map_version={map_version} changed during the exclusion")));
+                }
+                let indexes = self.resolve_servers(servers)?;
+                self.verify_remaining_servers(&indexes)?;
+                self.assign_state(&indexes, ServerState::Excluded);
+            }
         }
         Ok(())
     }
@@ -349,11 +371,7 @@ impl ServerTable {
 
     /// Issues a map version that changes no entry.
     pub fn advance_version(&mut self) {
-        Arc::make_mut(&mut self.map).version = self.get_next_version();
-    }
-
-    fn get_next_version(&self) -> MapVersion {
-        MapVersion(self.map.version.0.saturating_add(1))
+        Arc::make_mut(&mut self.map).version = self.map.get_next_version();
     }
 
     fn change_entry(&mut self, index: usize, version: MapVersion) -> &mut ServerEntry {
@@ -390,7 +408,7 @@ impl ServerTable {
     }
 
     fn assign_state(&mut self, indexes: &BTreeSet<usize>, assigned_state: ServerState) {
-        let version = self.get_next_version();
+        let version = self.map.get_next_version();
         for &index in indexes {
             self.records[index].assigned_state = assigned_state;
             let entry = &self.map.servers[index];

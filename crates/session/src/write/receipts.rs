@@ -110,7 +110,7 @@ mod tests {
             changed_version: MapVersion(1),
         };
         let parameters = PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: 5 };
-        PoolMap { parameters, version: MapVersion(version), servers: (0..5).map(make_entry).collect() }
+        PoolMap { parameters, version: MapVersion(version), servers: (0..5).map(make_entry).collect(), table: None }
     }
 
     fn make_layout(members: &[u32]) -> GroupLayout {

@@ -357,7 +357,12 @@ impl MockPool {
         };
         let pool = root_credential.claims.pool;
         let parameters = PoolParameters { pool, group_count: GROUP_COUNT, initial_server_count: server_count };
-        let map = PoolMap { parameters, version: MapVersion(1), servers: addresses.iter().map(make_entry).collect() };
+        let map = PoolMap {
+            parameters,
+            version: MapVersion(1),
+            servers: addresses.iter().map(make_entry).collect(),
+            table: None,
+        };
         let state = Arc::new(Mutex::new(PoolState {
             has_expired_results: false,
             placement: Arc::new(Placement::new(Arc::new(map))),

@@ -21,6 +21,7 @@ use super::exhaustion::{Resource, set_usage_level};
 use super::holder::FragmentImage;
 use super::process::Process;
 use super::server::ServerProcess;
+use super::table;
 use super::world::World;
 use crate::{Disk, Server};
 
@@ -39,6 +40,9 @@ const REPLICA_MOVE_PROBABILITY: f64 = 0.5;
 const SLOWNESS_PROBABILITY: f64 = 0.02;
 /// The same for a requested sweep. Scheduled sweeps are too rare to race with the faults.
 const SWEEP_PROBABILITY: f64 = 0.1;
+/// The same for a change of weights or a drain of several servers, and for the next change of the placement table.
+const ADMINISTRATION_PROBABILITY: f64 = 0.05;
+const TABLE_CHANGE_PROBABILITY: f64 = 0.15;
 const CLIENT_COUNT: usize = 3;
 /// Longer than the lifetime of a provisional pin.
 const PIN_EXPIRY_DELAY: Duration = Duration::from_secs(60);
@@ -100,6 +104,14 @@ impl FaultInjector {
             if world.get_time() < end_time && world.draw_bool(SLOWNESS_PROBABILITY) {
                 injector.spawn_fault(Self::flap_speed);
             }
+            if world.parameters.has_table_changes {
+                if world.get_time() < end_time && world.draw_bool(ADMINISTRATION_PROBABILITY) {
+                    injector.spawn_fault(Self::administer_servers);
+                }
+                if world.draw_bool(TABLE_CHANGE_PROBABILITY) {
+                    table::advance_table(&world);
+                }
+            }
             if world.draw_bool(SWEEP_PROBABILITY) {
                 world.call_maintenance(injector.draw_server(), |maintenance| {
                     let maintenance = maintenance.clone();
@@ -127,6 +139,15 @@ impl FaultInjector {
             inject(&injector).await;
             injector.active_fault_count.update(|count| count - 1);
         });
+    }
+
+    async fn administer_servers(&self) {
+        if self.world.draw_bool(0.3) && !self.is_draining.replace(true) {
+            table::drain_servers(&self.world).await;
+            self.is_draining.set(false);
+        } else {
+            table::change_weights(&self.world);
+        }
     }
 
     /// Some exhaustions outlast the retries of clients.

@@ -29,6 +29,7 @@ mod observer;
 mod process;
 mod server;
 mod service;
+mod table;
 mod world;
 
 use std::collections::BTreeSet;
@@ -72,6 +73,9 @@ pub const LIMITED_LINK_SEEDS: Range<u64> = 500_000_000..FILE_SEED_MIN;
 
 /// In these seeds, devices fail and return more often, and without a restart of their server.
 pub const LIVE_DEVICE_FAULT_SEEDS: Range<u64> = 400_000_000..500_000_000;
+
+/// In these seeds, weights and drains change the placement table.
+pub const TABLE_SEEDS: Range<u64> = 300_000_000..400_000_000;
 
 /// These seeds have tiny thresholds, as do all that are congruent to them modulo the end of the range.
 pub const TINY_THRESHOLD_SEEDS: Range<u64> = 90..130;
@@ -130,6 +134,7 @@ struct Parameters {
     pub has_files: bool,
     pub has_limited_links: bool,
     pub has_live_device_faults: bool,
+    pub has_table_changes: bool,
     pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
     /// The probability of a new fault, about every 50 ms.
@@ -175,7 +180,10 @@ fn choose_value<T: Copy>(rng: &mut StdRng, values: &[T]) -> T {
 /// Each setting is either that of production or one that makes a rare race common.
 fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<World> {
     let rng = &mut <StdRng as rand::SeedableRng>::seed_from_u64(!seed);
-    let server_count = choose_value(rng, &[5, 7, 7, 8, 8, 10, 20]);
+    let has_table_changes = TABLE_SEEDS.contains(&seed);
+    // Members move only in a pool with more servers than a group has.
+    let server_count =
+        choose_value(rng, if has_table_changes { &[7, 10, 20, 24, 30] } else { &[5, 7, 7, 8, 8, 10, 20] });
     // A pool of five can shrink to three replicas, of which only one may be lost.
     let unreliable_servers = sample(rng, server_count as usize, if server_count == 5 { 1 } else { 2 });
     // A checkpoint takes dozens of requests, so few complete unless faults are rare.
@@ -188,6 +196,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         has_files: seed >= FILE_SEED_MIN,
         has_limited_links: LIMITED_LINK_SEEDS.contains(&seed),
         has_live_device_faults: LIVE_DEVICE_FAULT_SEEDS.contains(&seed),
+        has_table_changes,
         has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),
         fault_probability: choose_value(rng, if is_mild { &[0.005, 0.02] } else { &[0.05, 0.15, 0.3] }),

@@ -1,0 +1,66 @@
+//! Refuses a change of the servers after which one of them could not store its share of the data.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochstore_placement::{Placement, compute_final_map, create_first_table};
+use epochstore_protocol::{GroupId, PARITY_FRAGMENT_COUNT, PoolMap, ServerId, ServerState, ServerStatus};
+
+use crate::{Error, Pool, Result};
+
+impl Pool {
+    /// Fails if the stored data would not fit once `edit_map` and the rebalancing that follows it have changed the map.
+    /// Servers that do not answer, and their groups, are left out.
+    pub(crate) async fn check_capacity(&self, edit_map: impl FnOnce(&mut PoolMap) -> Result<()>) -> Result<()> {
+        let placement = self.fetch_current_placement().await?;
+        let mut map = PoolMap::clone(placement.get_map());
+        if map.table.is_none() {
+            map.change_table(&create_first_table(&map))?;
+        }
+        let unchanged_map = map.clone();
+        edit_map(&mut map)?;
+        if map == unchanged_map {
+            return Ok(());
+        }
+        let reports = self.fetch_server_statuses(placement.get_map()).await?;
+        check_reports(&placement, &Placement::new(balance_map(map)), &reports)
+    }
+}
+
+fn balance_map(map: PoolMap) -> Arc<PoolMap> {
+    let states = Vec::from_iter(map.servers.iter().map(|entry| entry.state));
+    compute_final_map(map, |server| !matches!(states[server.0 as usize], ServerState::Draining | ServerState::Excluded))
+}
+
+fn check_reports(current: &Placement, planned: &Placement, reports: &[ServerStatus]) -> Result<()> {
+    let groups = reports.iter().flat_map(|report| &report.groups);
+    let group_bytes = groups.map(|group| (group.group, group.containers.iter().map(|usage| usage.stored_bytes).sum()));
+    let group_bytes: BTreeMap<GroupId, u64> = group_bytes.collect();
+    let [mut current_bytes, mut planned_bytes] = [(); 2].map(|()| BTreeMap::<ServerId, u64>::new());
+    for (&group, &stored_bytes) in &group_bytes {
+        let Some((old, new)) = current.find_layout(group).zip(planned.find_layout(group)) else { continue };
+        let (old, new) = (old.get_regular_members(), new.get_regular_members());
+        let old_share = stored_bytes / old.len().max(1) as u64;
+        // Fewer members need narrower stripes, whose fragments divide the same payload.
+        let count_data_fragments =
+            |members: &[ServerId]| members.len().saturating_sub(PARITY_FRAGMENT_COUNT).max(1) as u64;
+        let new_share = old_share * count_data_fragments(old) / count_data_fragments(new);
+        old.iter().for_each(|&member| *current_bytes.entry(member).or_default() += old_share);
+        new.iter().for_each(|&member| *planned_bytes.entry(member).or_default() += new_share);
+    }
+    let overflows = reports.iter().filter_map(|ServerStatus { instance, storage, .. }| {
+        let needed_bytes = *planned_bytes.get(&instance.server)?;
+        let capacity_bytes = storage.stored_bytes.saturating_add(storage.available_bytes);
+        let is_growing = Some(&needed_bytes) > current_bytes.get(&instance.server);
+        (is_growing && needed_bytes > capacity_bytes)
+            .then(|| (needed_bytes - capacity_bytes, instance.server, capacity_bytes))
+    });
+    let overflows = Vec::from_iter(overflows);
+    let Some((missing_bytes, server, capacity_bytes)) = overflows.iter().max() else { return Ok(()) };
+    Err(Error::NoSpace(format!(
+        "the stored data would not fit on {} servers: server {server} would need {} bytes, and can store \
+         {capacity_bytes}; first add servers, delete data, or choose weights that follow the servers' capacities",
+        overflows.len(),
+        capacity_bytes + missing_bytes
+    )))
+}
