@@ -97,7 +97,17 @@ Each fault had ten cores, which were at most 60% busy, and a release build witho
 | flapping, 2 s / 1 s | 11.2, 10.9, 10.9 | 1.10 to 1.13 | 15.3, 14.6, 14.7 | 1.59 to 1.67 |
 
 0.5.0 took 29.8 s and 37.1 s with the slow domain, in earlier runs. A killed domain is at the aim or just above it: its commit takes 1.6 to 1.9 s, and the others'
-0.1 s. The cause is not known. A silent domain was not measured.
+0.1 s.
+
+Later, with 16 cores per fault and three alternating runs, before and after the changes that include [busy executors](distributed-rebuild.md#busy-executors):
+
+| times the limit | checkpoint, before | after | restart, before | after |
+|---|---|---|---|---|
+| killed | 1.28, 1.25, 1.14 | 1.27, 1.28, 1.25 | 1.37, 1.28, 1.51 | 1.23, 1.27, 1.29 |
+| silent | 1.13, 1.09, 1.10 | 1.27, 1.22, 1.09 | 1.62, 1.65, 1.72 | 1.44, 1.50, 1.64 |
+
+The differences between checkpoints are in the commit, which takes either under 0.4 s or 1.4 to 1.7 s, spread over all its steps. With a silent domain it was slow in two runs after the changes, and in none before.
+Each run with a slow commit has a faster restart, which suggests that rebuild had begun at full speed before that commit. That was not traced.
 
 ## Healthy servers
 
