@@ -1,7 +1,22 @@
 # The costs of a checkpoint that do not follow its bytes
 
 The times are from 6 servers on tmpfs and a heavily loaded host, with 0.5.0 optimized and this version in the dev profile. So only large
-ratios mean anything. No pool of 512 servers was measured.
+ratios mean anything.
+
+## At full counts
+
+`fixed_costs` in `crates/cli/examples` ran 40,000 ranks in waves, with 400 variables, `all_ranks_define` and 512 servers, on an idle 32-core EPYC. This is one run, in seconds.
+
+| | first checkpoint | second |
+|---|---|---|
+| begin | 0.030 | 0.030 |
+| one rank's 400 defines, with its registration; its close | 0.003; 0.006 | 0.004; 0.004 |
+| commit (its process's CPU time, on one thread) | 0.93 (0.81) | 0.61 (0.60) |
+| of that: the fence and reading the records; the merge; storing the manifest; the rest | 0.46; 0.16; 0.13; 0.18 | 0.24; 0.14; 0.10; 0.13 |
+
+The sum is under the target of 1 s, in the first checkpoint narrowly. The rank was timed alone, so 40,000 simultaneous registrations are not included.
+
+After a killed rack, a commit over links of 200 Mbit/s took 1.96 s, of which each step had 0.06 to 0.6 s. So no single timeout causes it. Its round trips probably wait behind the rebuild; that was not confirmed.
 
 ## Defines
 

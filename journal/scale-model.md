@@ -17,6 +17,24 @@ gain without compression: from 19.5 s to 15.0 s. Compression takes that to 7.7 s
 
 **What it shows.** Incompressible bytes reach 68% to 71% of the links, although [links alone](link-hierarchy.md#results) reach 92% with 12 hosts. The devices need
 1.18 bytes per byte here, so their limit is 11.1 s, and both are nearly saturated at once. The fields' 0.33 bytes per byte would need 3 s of the devices, so their 7.7 s are probably
-the slowest hosts' and the tail's. Neither gap has been profiled.
+the slowest hosts' and the tail's.
+
+**Where the rest goes.** The links' byte counters were sampled twice a second, on an idle host. These are single runs of incompressible bytes, in seconds.
+
+| | first checkpoint | second | first, at half the rates | a quarter of the ranks and rates: first; second |
+|---|---|---|---|---|
+| total | 14.9, 15.4 | 14.1, 13.4 | 24.2 | 12.2; 11.9 |
+| share of the links | 71%, 69% | 75%, 79% | 88% | 87%; 89% |
+| the mean server link's bytes, over its rate | 11.4 | 11.3, 11.4 | 21.8 | 10.8 |
+| until the links exceed 80% | 3.3 | 1.0 | 2.5 | 1.1; 0.5 |
+| begin, defines and commit | 0.3 | 0.2, 0.3 | 0.25 | 0.14 |
+
+- **The start** is the largest loss, and does not scale with the rates. In it 1,536 ranks share 32 cores to fill new pages, copy and encode, and in the first checkpoint to make 30,000 connections. A rank of one stripe sends nothing before its close.
+  I expected lost SYNs: there were at most 154, and no listen queue overflowed.
+- **TCP repeats 2% to 3% of the segments**, and receivers report about 60% of those as duplicates. With headers and index logs, a link carries 7% more than the stripes' bytes. At half the rates it is 3%.
+- **The middle** runs at 80% to 100%, and at half the rates at 100% throughout. So the host's emulation of the links probably causes the dips.
+- **The tail** takes about 0.5 s, and the busiest link has 4% more bytes than the mean. In one run a healthy server got almost no bytes, probably as a slow one, which gave the busiest 8%.
+
+Nothing was changed for these. The fields took 5.9 s and then 4.5 s, with 2 s and 0.6 s for the start; their busiest host's link needs 3.3 s and 2.8 s.
 
 **Limit.** A rank has one stripe instead of 700, so it has no pipeline, and its headers and block index weigh more. A fragment takes 1,000 times longer on a link, while timeouts are unchanged.
