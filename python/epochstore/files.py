@@ -11,6 +11,7 @@ import functools
 import glob
 import importlib
 import io
+import itertools
 import os
 import posixpath
 import re
@@ -60,6 +61,9 @@ from epochstore.pool import connect
 
 _URL_PREFIX = "epochstore://"
 _COPY_BYTES = 4 << 20
+# Upper bounds of the whole files that one commit writes or removes.
+_BATCH_BYTES_MAX = 4 << 20
+_BATCH_FILE_COUNT_MAX = 128
 # Upper bound of the reads of one `cat_file`, which repeats when a writer replaces the file.
 _READ_ATTEMPT_COUNT_MAX = 64
 
@@ -131,6 +135,10 @@ def _parse_path(path: Any, container_name: str | None = None) -> Any:
     url_path = _UrlPath(path)
     url_path.container_name = url_container
     return url_path
+
+
+def _describe_entry(path: str, metadata: tuple[str, int, int, float]) -> dict[str, Any]:
+    return dict(zip(("name", "type", "size", "mode", "mtime"), (path, *metadata), strict=True))
 
 
 def _escape_existing_directory(file_system: AbstractFileSystem, pattern: str) -> str:
@@ -236,29 +244,23 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         return f"{_URL_PREFIX}{self._tree.container.name}{self._strip_protocol(name)}"
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
-        kind, size, mode, modification_time = self._get_native().get_metadata(self._encode_path(path))
-        return {
-            "name": self._strip_protocol(path),
-            "type": kind,
-            "size": size,
-            "mode": mode,
-            "mtime": modification_time,
-        }
+        return _describe_entry(self._strip_protocol(path), self._get_native().get_metadata(self._encode_path(path)))
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         if not self.isdir(path):
             entry = self.info(path)
             return [entry if detail else path]
-        names = self._get_native().list_names(os.fsencode(path))
-        paths = [posixpath.join(path, os.fsdecode(name)) for name in names if not STAGED_NAME_PATTERN.fullmatch(name)]
         if not detail:
-            return paths
-        entries = []
-        for entry_path in paths:
-            with contextlib.suppress(FileNotFoundError):
-                entries.append(self.info(entry_path))
-        return entries
+            names = self._get_native().list_names(os.fsencode(path))
+            return [
+                posixpath.join(path, os.fsdecode(name)) for name in names if not STAGED_NAME_PATTERN.fullmatch(name)
+            ]
+        return [
+            _describe_entry(posixpath.join(path, os.fsdecode(name)), metadata)
+            for name, metadata in self._get_native().list_metadata(os.fsencode(path))
+            if not STAGED_NAME_PATTERN.fullmatch(name)
+        ]
 
     # fsspec's versions of these three return False for any exception, so an unavailable pool would look empty.
     def exists(self, path: str, **options: Any) -> bool:
@@ -314,7 +316,38 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
                     record_version(None)
                     raise
 
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+        """Read the short files of a list concurrently."""
+        if options or recursive or not isinstance(path, list):
+            return super().cat(path, recursive, on_error, **options)
+        _install_zarr_hooks()
+        paths = self.expand_path(path)
+        contents: list[bytes | None] = [None] * len(paths)
+        try:
+            with report_deleted_container(self._tree.container):
+                contents = self._get_native().read_short_files([*map(os.fsencode, paths)])
+        except Error:
+            # Otherwise `cat_file` finds the result of each path.
+            if on_error == "raise":
+                raise
+        results: dict[str, Any] = {}
+        for file_path, data in zip(paths, contents, strict=True):
+            try:
+                results[file_path] = self.cat_file(file_path) if data is None else data
+            except Exception as error:
+                if on_error == "raise":
+                    raise
+                if on_error == "return":
+                    results[file_path] = error
+        return results
+
     def _read_slice(self, path: str, start: int | None, end: int | None) -> bytes:
+        if not start and end is None:
+            with report_deleted_container(self._tree.container):
+                short_file = self._get_native().read_short_file(os.fsencode(path))
+            if short_file is not None:
+                record_version(short_file[0])
+                return short_file[1]
         with report_deleted_container(self._tree.container), File(self, path, "rb") as file:
             start, end = (max(0, file.size + bound) if bound and bound < 0 else bound for bound in (start, end))
             position = file.seek(start or 0)
@@ -345,13 +378,33 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         return sorted(expanded)
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
-        for entry_path in reversed(self.expand_path(path, recursive=recursive, maxdepth=maxdepth)):
-            if not recursive or not self.isdir(entry_path):
-                self.rm_file(entry_path)
-            elif entry_path != self.root_marker and (maxdepth is None or not self.ls(entry_path, detail=False)):
-                self._remove_with_staged_files(entry_path)
+        paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
+        listed_files = self._list_contained_files(paths) if recursive else set()
+        for is_listed_file, entry_paths in itertools.groupby(reversed(paths), listed_files.__contains__):
+            if is_listed_file:
+                while batch := list(itertools.islice(entry_paths, _BATCH_FILE_COUNT_MAX)):
+                    self._remove_files(batch)
+                continue
+            for entry_path in entry_paths:
+                if not recursive or not self.isdir(entry_path):
+                    self.rm_file(entry_path)
+                elif entry_path != self.root_marker and (maxdepth is None or not self.ls(entry_path, detail=False)):
+                    self._remove_with_staged_files(entry_path)
         if recursive:
             self._free_deleted_trees(None)
+
+    def _list_contained_files(self, paths: list[str]) -> set[str]:
+        """Return the regular files of the directories in `paths` that have an entry in `paths`."""
+        return {
+            posixpath.join(directory, os.fsdecode(name))
+            for directory in set(paths) & set(map(posixpath.dirname, paths))
+            for name, kind in self._get_native().list_entries(os.fsencode(directory), None)
+            if kind == "file"
+        }
+
+    def _remove_files(self, paths: list[str]) -> None:
+        with guard_write():
+            self._get_native().replace_items([], [((os.fsencode(path), None), None) for path in paths], [])
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):
@@ -417,9 +470,39 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     # fsspec's versions of these three check for a file and then truncate, which would erase one created meanwhile.
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:
+        if self._is_single_commit(value, mode=mode, **options):
+            return self._write_files({path: value})
         data = value if memoryview(value).c_contiguous else memoryview(value).tobytes()
         with self._open_replacement(path, mode, **options) as file:
             file.write(data)
+
+    def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
+        """Write the short values of a dictionary in batches, in its order."""
+        if not isinstance(path, dict):
+            super().pipe(path, value, **options)
+            return
+        batch: dict[str, Any] = {}
+        batch_bytes = 0
+        for file_path, data in path.items():
+            is_batched, byte_count = self._is_single_commit(data, **options), memoryview(data).nbytes
+            if not is_batched or len(batch) == _BATCH_FILE_COUNT_MAX or batch_bytes + byte_count > _BATCH_BYTES_MAX:
+                self._write_files(batch)
+                batch, batch_bytes = {}, 0
+            if is_batched:
+                batch[self._strip_protocol(file_path)] = data
+                batch_bytes += byte_count
+            else:
+                self.pipe_file(file_path, data, **options)
+        self._write_files(batch)
+
+    def _is_single_commit(self, value: Any, mode: str = "overwrite", **options: Any) -> bool:
+        """Return whether `value` needs no staged file."""
+        return mode == "overwrite" and not (options or self._intrans) and memoryview(value).nbytes <= _BATCH_BYTES_MAX
+
+    def _write_files(self, values: dict[str, Any]) -> None:
+        if files := [(self._encode_path(path), memoryview(value).tobytes()) for path, value in values.items()]:
+            with guard_write():
+                self._get_native().write_files(files)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any

@@ -403,3 +403,41 @@ def test_new_files_follow_the_umask(run: epochstore.Run) -> None:
     finally:
         os.umask(previous_mask)
     assert [file_system.info(path)["mode"] for path in ("directory", "directory/file")] == [0o750, 0o640]
+
+
+def test_batches_of_whole_files(run: epochstore.Run) -> None:
+    tree = FileSystem(run)
+    files = {f"/batch/{index % 2}/{index}": bytes([index % 256]) * index for index in range(300)}
+    files["/batch/0/long"] = np.random.default_rng(0).bytes(5 << 20)
+    tree.pipe(dict.fromkeys(files, b"replaced"))
+    tree.pipe(files)
+    with tree.open("/batch/1/sparse", "wb") as file:
+        file.write(b"data")
+        file.truncate(100)
+    files["/batch/1/sparse"] = b"data".ljust(100, b"\0")
+    assert tree.cat(list(files)) == files
+    sizes = {entry["name"]: entry["size"] for index in range(2) for entry in tree.ls(f"/batch/{index}")}
+    assert sizes == {path: len(data) for path, data in files.items()}
+
+    paths = ["/batch/1/1", "/batch/missing", "/batch/0"]
+    results = tree.cat(paths, on_error="return")
+    assert [type(results[path]) for path in paths] == [bytes, FileNotFoundError, IsADirectoryError]
+    assert tree.cat(paths, on_error="omit") == {"/batch/1/1": b"\1"}
+    for path, error_type in [
+        ("/", IsADirectoryError),
+        ("/batch", IsADirectoryError),
+        ("/batch/1/1/x", NotADirectoryError),
+    ]:
+        with pytest.raises(error_type):
+            tree.pipe_file(path, b"data")
+
+    tree.rm("/batch/0", recursive=True)
+    assert tree.find("/") == sorted(path for path in files if path.startswith("/batch/1/"))
+
+
+def test_pipe_commits_queued_writes_first(run: epochstore.Run) -> None:
+    tree = FileSystem(run)
+    with tree.open("data", "wb") as file:
+        file.write(b"state")
+        tree.pipe_file("complete", b"")
+        assert FileSystem(run).cat_file("data") == b"state"

@@ -745,3 +745,17 @@ def test_container_credential_sees_its_quota(local_pool: LocalPool, run: epochst
     FileSystem(run).pipe_file("file", random.Random(0).randbytes(quota_bytes // 4))
     wait_until(lambda: quota_bytes // 4 <= read_space()[1] < quota_bytes)
     assert read_space()[0] == quota_bytes
+
+
+def test_directory_time_includes_each_own_change(first: Path, second: Path) -> None:
+    for directory in (first, first / "nested"):
+        directory.mkdir(exist_ok=True)
+        times = [directory.stat().st_mtime_ns]
+        for index in range(20):
+            path = directory / str(index)
+            for change in (path.touch, lambda path=path: path.rename(f"{path}.new"), Path(f"{path}.new").unlink):
+                change()
+                times.append(directory.stat().st_mtime_ns)
+        assert times == sorted(set(times))
+        (second / directory.relative_to(first) / "remote").touch()
+        wait_until(lambda directory=directory, times=times: directory.stat().st_mtime_ns > times[-1])

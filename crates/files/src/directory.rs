@@ -237,7 +237,7 @@ impl FileSystem {
             let node = transaction.read_entry(source_directory, source_name).await?;
             let node = node.ok_or_else(|| FileError::NotFound(quote_name(source_name)))?;
             transaction.check_sticky_bit(source_directory, source_name, node).await?;
-            self.commit_before_rename(node).await?;
+            self.commit_before_rename(Some(node)).await?;
             let directories = [source_directory, target_directory];
             let check = self.check_attachment(if source_directory == target_directory { &[] } else { &directories });
             let unlinked = match try_join(transaction.read_entry(target_directory, target_name), check).await?.0 {

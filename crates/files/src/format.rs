@@ -27,7 +27,8 @@ pub const NAME_BYTES_MAX: usize = 255;
 /// Upper bound of a file's size.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 
-pub(crate) const SHARD_COUNT: u8 = 16;
+/// The count of the parts of a directory, each of which can be in another group.
+pub const SHARD_COUNT: u8 = 16;
 pub(crate) const PRESENCE_AKEY: &[u8] = b"\0p";
 pub(crate) const CHANGE_AKEY: &[u8] = b"\0c";
 pub(crate) const MARKER_AKEYS: [&[u8]; 3] = [b"\0m0", b"\0m1", b"\0m2"];
@@ -145,6 +146,11 @@ impl Node {
 
     pub(crate) fn locate_name(self, name: &[u8]) -> Shard {
         self.get_shard(compute_crc32c(name).into())
+    }
+
+    /// Returns the index of the shard in which every directory stores `name`.
+    pub fn get_shard_index(name: &[u8]) -> usize {
+        Self::ROOT.locate_name(name).index.into()
     }
 
     pub(crate) fn iter_shards(self) -> impl Iterator<Item = Shard> {

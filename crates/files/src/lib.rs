@@ -42,6 +42,7 @@ mod times;
 mod transaction;
 mod unfinished_resize;
 mod unlinked;
+mod whole_files;
 mod write_queue;
 mod write_time;
 
@@ -51,7 +52,7 @@ pub use directory::{DirectoryEntry, NewNode};
 pub use error::{FileError, Result};
 pub use file::{Creation, File, FileHandle, OpenOptions};
 pub use file_system::{BufferLimits, FileSystem};
-pub use format::{FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind, is_same_shard};
+pub use format::{FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind, SHARD_COUNT, is_same_shard};
 pub use metadata::{AttributeChanges, Metadata};
 pub use mount_source::MountSource;
 pub use observed_node::ObservedNode;

@@ -66,7 +66,7 @@ impl StoredRecord {
         let Record { mode, user_id, group_id, link_target, .. } = self.value.clone();
         let size = if node.kind == NodeKind::File { file_size } else { link_target.len() as u64 };
         let metadata = Metadata { node, size, mode, user_id, group_id, modification_time, change_time, link_target };
-        ObservedNode { metadata, record: self }
+        ObservedNode { metadata, record: self, shard_changes: Vec::new() }
     }
 
     pub(crate) fn decode(node: Node, read_epoch: Epoch, stored: Option<&Versioned<Bytes>>) -> Result<Self> {
@@ -83,14 +83,31 @@ impl FileSystem {
 
     /// Also returns the epochs of a file's size.
     pub(crate) async fn read_metadata(&self, node: Node) -> Result<(ObservedNode, Option<FileSize>)> {
+        self.read_changed_metadata(node, |_| None).await
+    }
+
+    /// `find_change` returns the value of a shard's change key, if that needs no read.
+    pub(crate) async fn read_changed_metadata(
+        &self,
+        node: Node,
+        find_change: impl Fn(usize) -> Option<Option<Versioned<Bytes>>>,
+    ) -> Result<(ObservedNode, Option<FileSize>)> {
         let keys = [node.build_record_key(), node.build_time_key()];
         let change_keys =
             if node.kind == NodeKind::Directory { node.build_shard_keys(CHANGE_AKEY) } else { Vec::new() };
         // A maximum of epochs needs no common read epoch, which would cost a second round of requests.
-        let change_reads = try_join_all(change_keys.chunks(1).map(|key| self.read_values(key)));
-        let (Versioned { epoch, value: mut values }, changes) =
+        let change_reads = try_join_all(change_keys.into_iter().enumerate().map(|(index, key)| {
+            let known_change = find_change(index);
+            async move {
+                match known_change {
+                    Some(change) => Ok(change),
+                    None => Ok(self.read_values(&[key]).await?.value.remove(0)),
+                }
+            }
+        }));
+        let (Versioned { epoch, value: mut values }, shard_changes) =
             tokio::try_join!(self.read_values(&keys), change_reads)?;
-        values.extend(changes.into_iter().flat_map(|change| change.value));
+        values.extend(shard_changes.iter().cloned());
         let record = StoredRecord::decode(node, epoch, values[0].as_ref())?;
         let file_size = match node.kind {
             NodeKind::File => Some(self.find_size(node, record.clone(), Epoch::ZERO).await?),
@@ -99,7 +116,8 @@ impl FileSystem {
         let modification_time = find_modification_time(&values[1..])?;
         let change_time = self.load_change_time(values[0].as_ref(), &values[1..]).await?;
         let size = file_size.map_or(0, |size| size.byte_count);
-        Ok((record.describe_node(node, size, modification_time, change_time), file_size))
+        let observed = record.describe_node(node, size, modification_time, change_time);
+        Ok((ObservedNode { shard_changes, ..observed }, file_size))
     }
 
     /// Changes attributes atomically.

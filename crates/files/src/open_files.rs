@@ -63,12 +63,12 @@ impl OpenFiles {
 impl FileSystem {
     /// Commits all queued writes, because the new name of `node` may announce those of any file. It fails for a failed
     /// write of `node`, and for one of another file until that file's handle has returned the failure.
-    pub(crate) async fn commit_before_rename(&self, node: Node) -> Result<()> {
+    pub(crate) async fn commit_before_rename(&self, node: Option<Node>) -> Result<()> {
         let mut files = self.open_files.list_files(None);
-        files.retain(|file| file.get_node() == node || file.has_unsynced_writes());
+        files.retain(|file| Some(file.get_node()) == node || file.has_unsynced_writes());
         for (file, result) in files.iter().zip(join_all(files.iter().map(File::wait_for_writes)).await) {
             match result {
-                Err(FileError::Removed(_)) if file.get_node() != node => {}
+                Err(FileError::Removed(_)) if Some(file.get_node()) != node => {}
                 result => result?,
             }
         }

@@ -1,10 +1,14 @@
 //! Operations by path. A path starts at the root, with or without a leading `/`, and follows no symbolic link.
 
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
 use crate::{Creator, DirectoryEntry, File, FileError, FileSystem, Metadata, NewNode, Node, OpenOptions, Result};
 
 const DIRECTORY_MODE: u16 = 0o777;
+const METADATA_CONCURRENCY_MAX: usize = 64;
 
 impl FileSystem {
     /// Returns the node at `path`.
@@ -30,12 +34,26 @@ impl FileSystem {
         list.await.map_err(|error| self.add_path(error, path))
     }
 
+    /// Like [`Self::list_path`], with the current properties of each entry. It omits those that are removed meanwhile.
+    pub async fn list_path_metadata(&self, path: &[u8]) -> Result<Vec<(Bytes, Metadata)>> {
+        let read_entry = |DirectoryEntry { name, node }| async move {
+            let result = match self.get_metadata(node).await {
+                // Another node may have replaced it.
+                Err(FileError::Removed(_)) => self.get_path_metadata(&[path, b"/", &name].concat()).await,
+                result => result,
+            };
+            match result {
+                Err(FileError::NotFound(_)) => Ok(None),
+                result => result.map(|metadata| Some((name, metadata))),
+            }
+        };
+        let reads = stream::iter(self.list_path(path).await?).map(read_entry).buffered(METADATA_CONCURRENCY_MAX);
+        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
     /// Opens the file at `path`.
     pub async fn open_path(&self, path: &[u8], options: OpenOptions) -> Result<File> {
-        if split_path(path).is_empty() {
-            return Err(FileError::IsDirectory(quote_name(path)));
-        }
-        let (directory, name) = self.resolve_parent(path).await?;
+        let (directory, name) = self.resolve_file_parent(path).await?;
         self.open_entry(directory, name, options).await.map_err(|error| self.add_path(error, path))
     }
 
@@ -87,6 +105,13 @@ impl FileSystem {
         })
     }
 
+    pub(crate) async fn resolve_file_parent<'a>(&self, path: &'a [u8]) -> Result<(Node, &'a [u8])> {
+        if split_path(path).is_empty() {
+            return Err(FileError::IsDirectory(quote_name(path)));
+        }
+        self.resolve_parent(path).await
+    }
+
     async fn resolve_parent<'a>(&self, path: &'a [u8]) -> Result<(Node, &'a [u8])> {
         let mut names = split_path(path);
         let name =
@@ -103,7 +128,7 @@ impl FileSystem {
     }
 
     /// Adds the path and the container to an error that names one component.
-    fn add_path(&self, error: FileError, path: &[u8]) -> FileError {
+    pub(crate) fn add_path(&self, error: FileError, path: &[u8]) -> FileError {
         let location = format!("path {} in container {:?}", quote_name(path), self.get_container().get_name());
         match error {
             FileError::NotFound(_) | FileError::Removed(_) => FileError::NotFound(location),

@@ -15,6 +15,11 @@ const ARRAY_DOCUMENT_NAMES: [&[u8]; 2] = [b"zarr.json", b".zarray"];
 const REMEDY: &str = "its Zarr array has an unfinished append or resize, whose values a growth would show; \
     wait for it, or open the array at its epochstore:// URL and call array.resize(array.shape)";
 
+/// Returns whether [`FileSystem::check_unfinished_resize`] can refuse a write of `name`.
+pub(crate) fn is_guarded_name(name: &[u8]) -> bool {
+    name == RESIZE_FLAG_NAME || ARRAY_DOCUMENT_NAMES.contains(&name)
+}
+
 impl FileSystem {
     /// Fails if the existing file `name` must not be read or, for `is_write`, must not be changed.
     pub async fn check_unfinished_resize(&self, directory: Node, name: &[u8], is_write: bool) -> Result<()> {

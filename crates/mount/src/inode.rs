@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::caller::reject_writable_mapping;
+use crate::directory_attributes::DirectoryCache;
 use crate::kernel_size::KernelSize;
 use crate::locations::Location;
 use crate::notifications::KernelNotifier;
@@ -42,6 +43,7 @@ pub(crate) struct Inode {
     pub(crate) destruction_lock: Arc<tokio::sync::RwLock<()>>,
     /// The latest attributes, with the time of their read.
     pub(crate) attributes: Mutex<Option<(Instant, FileAttr)>>,
+    pub(crate) directory_cache: Mutex<DirectoryCache>,
     /// `None` for directories, links and snapshots, which have no pages that change.
     pub(crate) notifier: Option<KernelNotifier>,
     pub(crate) kernel_size: Mutex<KernelSize>,
@@ -112,6 +114,7 @@ impl Inode {
             pending_checks: Mutex::default(),
             destruction_lock: Arc::default(),
             attributes: Mutex::default(),
+            directory_cache: Mutex::default(),
             notifier,
             kernel_size: Mutex::default(),
             notification_lock: Default::default(),

@@ -3,6 +3,7 @@
 mod backing_files;
 mod blocking_calls;
 mod caller;
+mod directory_attributes;
 mod directory_moves;
 mod exit_lock;
 mod inode;

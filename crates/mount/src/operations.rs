@@ -64,7 +64,7 @@ impl Operations {
         let (parent, name_bytes) = (self.state.get_node(parent_id)?, name.as_bytes().to_vec());
         let create = |state: Arc<MountState>| async move {
             let result = state.file_system.create_observed_node(parent, &name_bytes, new_node, creator).await;
-            state.invalidate_attributes(parent);
+            state.record_name_change(parent, &name_bytes);
             result.map_err(report_error)
         };
         let read_time = Instant::now();
@@ -216,7 +216,7 @@ impl Operations {
                 guards.is_none()
             };
             let result = file_system.remove_entry(parent, &name, is_directory, is_open).await;
-            state.invalidate_attributes(parent);
+            state.record_name_change(parent, &name);
             let unlinked = result.map_err(report_error)?;
             let removed = removed.into_inner();
             if let Some(Ok(inode)) = removed.map(|node| state.get_inode(INodeNo(node.get_inode_number()))) {
@@ -476,8 +476,8 @@ impl AsyncFilesystem for Operations {
             };
             let (source, target) = ((parent, &name[..]), (new_parent, &new_name[..]));
             let result = file_system.move_entry(source, target, flags.is_empty(), is_referenced).await;
-            state.invalidate_attributes(parent);
-            state.invalidate_attributes(new_parent);
+            state.record_name_change(parent, &name);
+            state.record_name_change(new_parent, &new_name);
             let (node, replaced) = result.map_err(report_error)?;
             state.unlinked_files.lock().extend(replaced);
             kernel_target.into_iter().chain(destroyed.into_inner()).for_each(|node| state.replace_directory_id(node));

@@ -18,6 +18,7 @@ use tokio::sync::OwnedRwLockWriteGuard;
 
 use crate::backing_files::BackingFiles;
 use crate::blocking_calls::BlockingCalls;
+use crate::directory_attributes::DIRECTORY_ATTRIBUTE_LIFETIME;
 use crate::exit_lock::ExitLock;
 use crate::inode::Inode;
 use crate::interrupts::{DetachedChanges, Repetition, wait_for_interruption};
@@ -32,8 +33,6 @@ pub(crate) const TRANSFER_BYTES: u32 = 1 << 20;
 const WRITE_ONLY_TRANSFER_BYTES: u32 = 16 << 20;
 /// Upper bound of the copies of whole calls. A longer call runs alone.
 const CALL_BUDGET_BYTES: usize = 256 << 20;
-/// A directory's attributes cost a request per shard, and every path needs them.
-const DIRECTORY_ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// A snapshot's names and attributes outlast its deletion by up to this time.
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(1);
 /// `statfs` asks every server, so its result is reused for this long.
@@ -260,12 +259,6 @@ impl MountState {
         }
     }
 
-    pub(crate) fn invalidate_attributes(&self, directory: Node) {
-        if let Ok(inode) = self.get_inode(INodeNo(directory.get_inode_number())) {
-            *inode.attributes.lock() = None;
-        }
-    }
-
     /// Returns how long the kernel caches attributes. A file's stale size would be a false end of file, and a directory
     /// that can move needs a request before each `..`.
     pub(crate) fn get_lifetime(&self, attributes: &FileAttr) -> Duration {
@@ -275,18 +268,6 @@ impl MountState {
     /// Returns how long the kernel caches a name. Only its deletion changes a snapshot.
     pub(crate) fn get_name_lifetime(&self) -> Duration {
         if self.is_snapshot() { SNAPSHOT_LIFETIME } else { Duration::ZERO }
-    }
-
-    pub(crate) async fn get_cached_attributes(&self, inode: &Inode) -> Result<FileAttr> {
-        let cached = *inode.attributes.lock();
-        match cached {
-            Some((time, attributes))
-                if attributes.kind == FileType::Directory && time.elapsed() < DIRECTORY_ATTRIBUTE_LIFETIME =>
-            {
-                Ok(attributes)
-            }
-            _ => self.read_attributes(inode).await,
-        }
     }
 
     /// Returns the current attributes for a reply.
@@ -328,6 +309,9 @@ impl MountState {
     }
 
     pub(crate) async fn fetch_attributes(&self, inode: &Inode) -> Result<FileAttr> {
+        if inode.node.get_kind() == NodeKind::Directory {
+            return Ok(self.record_observation(inode, self.observe_directory(inode).await?));
+        }
         // A write leaves the queue only after its commit, so this order misses none.
         let queued_end = OptionFuture::from(inode.get_writer().as_ref().map(File::find_queued_end)).await;
         let mut observed = self.file_system.observe_node(inode.node).await.map_err(report_error)?;

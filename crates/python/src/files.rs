@@ -101,6 +101,24 @@ impl NativeFileSystem {
         Ok(entries.into_iter().map(|entry| (entry.name.into(), export_kind(entry.node))).collect())
     }
 
+    fn list_metadata(&self, py: Python<'_>, path: &[u8]) -> PyResult<Vec<(Vec<u8>, MetadataTuple)>> {
+        let entries = run_file_call(py, self.0.list_path_metadata(path))?;
+        Ok(entries.into_iter().map(|(name, metadata)| (name.into(), export_metadata(metadata))).collect())
+    }
+
+    /// Returns the inode number and the contents.
+    fn read_short_file(&self, py: Python<'_>, path: &[u8]) -> PyResult<Option<(u64, Vec<u8>)>> {
+        Ok(run_file_call(py, self.0.read_short_file(path))?.map(|(node, bytes)| (node.get_inode_number(), bytes)))
+    }
+
+    fn read_short_files(&self, py: Python<'_>, paths: Vec<Vec<u8>>) -> PyResult<Vec<Option<Vec<u8>>>> {
+        run_file_call(py, self.0.read_short_files(paths))
+    }
+
+    fn write_files(&self, py: Python<'_>, files: Vec<(Vec<u8>, Vec<u8>)>) -> PyResult<()> {
+        run_file_call(py, self.0.write_files(files.into_iter().map(|(path, bytes)| (path, bytes.into())).collect()))
+    }
+
     fn read_versions(&self, py: Python<'_>, items: Vec<ItemTuple>) -> PyResult<Vec<Option<u64>>> {
         let items = Vec::from_iter(items.into_iter().map(import_item));
         let versions = run_file_call(py, self.0.read_versions(&items))?;

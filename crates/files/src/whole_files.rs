@@ -1,0 +1,75 @@
+//! Reads and writes short files as a whole, with fewer requests than an open handle needs.
+
+use bytes::Bytes;
+use epochstore_client::{Epoch, Error, ReadPosition};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::error::quote_name;
+use crate::metadata::convert_data_error;
+use crate::paths::split_path;
+use crate::unfinished_resize::is_guarded_name;
+use crate::{FILE_BYTES_MAX, FileError, FileSystem, Node, Result, TreeItem};
+
+/// A longer file is read through a handle.
+const SHORT_FILE_BYTES_MAX: u64 = 4 << 20;
+const READ_CONCURRENCY_MAX: usize = 32;
+
+impl FileSystem {
+    /// Returns the node and the contents of the file at `path` at one epoch. After `None` the caller must open it instead,
+    /// because it is long, has been replaced meanwhile, or that epoch has been reclaimed.
+    pub async fn read_short_file(&self, path: &[u8]) -> Result<Option<(Node, Vec<u8>)>> {
+        let read = async {
+            let (directory, name) = self.resolve_file_parent(path).await?;
+            let node = self.look_up_entry(directory, name).await.map_err(|error| self.add_path(error, path))?;
+            let label = format!("file {}", quote_name(name));
+            self.check_open(node, &label, false).map_err(|error| self.add_path(error, path))?;
+            self.check_unfinished_resize(directory, name, false).await?;
+            let record = self.read_record(node).await?;
+            let size = self.find_size(node, record.clone(), Epoch::ZERO).await?;
+            if size.byte_count > SHORT_FILE_BYTES_MAX {
+                return Ok(None);
+            }
+            let mut buffer = vec![0; size.byte_count as usize];
+            if !buffer.is_empty() {
+                let data = self.attach_data(node, label, record.value.chunk_bytes, FILE_BYTES_MAX, size.epoch)?;
+                let (selections, position) = ([(0..size.byte_count).into()], ReadPosition::Epoch(size.epoch));
+                let result = data.read_into(&selections, &position, &mut buffer, &[0]).await;
+                result.map_err(|error| convert_data_error(&data, error))?;
+            }
+            Ok(Some((node, buffer)))
+        };
+        match read.await {
+            Err(FileError::Removed(_) | FileError::Store(Error::EpochReclaimed { .. })) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Like [`Self::read_short_file`] for many paths at once. An error about a name also yields `None`.
+    pub async fn read_short_files(&self, paths: Vec<Vec<u8>>) -> Result<Vec<Option<Vec<u8>>>> {
+        let read_file = |path: Vec<u8>| async move {
+            match self.read_short_file(&path).await {
+                Err(error @ FileError::Store(_)) => Err(error),
+                result => Ok(result.ok().flatten().map(|(_, bytes)| bytes)),
+            }
+        };
+        stream::iter(paths).map(read_file).buffered(READ_CONCURRENCY_MAX).try_collect().await
+    }
+
+    /// Creates or replaces the files at distinct paths in one commit. Like a rename, it first commits the queued writes.
+    pub async fn write_files(&self, files: Vec<(Vec<u8>, Bytes)>) -> Result<()> {
+        self.commit_before_rename(None).await?;
+        for (path, _) in files.iter().filter(|(path, _)| split_path(path).pop().is_none_or(is_guarded_name)) {
+            let check = async {
+                let (directory, name) = self.resolve_file_parent(path).await?;
+                self.look_up_entry(directory, name).await?;
+                self.check_unfinished_resize(directory, name, true).await
+            };
+            match check.await {
+                Err(FileError::NotFound(_) | FileError::Removed(_)) => {}
+                result => result?,
+            }
+        }
+        let updates = Vec::from_iter(files.into_iter().map(|(path, bytes)| (TreeItem::File(path), Some(bytes))));
+        self.replace_items(&[], &updates).await.map(drop)
+    }
+}
