@@ -55,3 +55,15 @@ PnetCDF makes, so a driver that bypasses MPI-IO deletes nothing.
 
 It reported nothing in this library. It stops conda-forge's MPICH 5 inside `MPI_Init`, in the UCX address exchange, also without
 this library, so that test uses MPICH's OFI transport.
+
+## Why a merged write waits for its commit
+
+A collective write with short runs costs one commit per call, which dominates for 700 small variables. Keeping it queued until the next ordering call was not
+built, because a rank's bytes are then in an aggregator's queue. If the rank sends a message, reads those bytes or overwrites them while the aggregator computes, it
+cannot make that rank commit, or learn that it has.
+
+| option | assessment |
+|---|---|
+| leave the bytes queued anyway | A receiver would read old bytes, and the aggregator's commit could replace the rank's later write. |
+| defer the exchange, and write unmerged at an ordering call | A barrier after each call would store an extent per run. |
+| the aggregator commits in the background, with a marker that the others poll | Right, and not built. HDF5 and PnetCDF would gain nothing, because they make an ordering call per variable. |
