@@ -30,3 +30,17 @@ with its own lookup.
 
 The first version started windows only forwards. Classic NetCDF moves all variables backwards in steps of 8 KiB when its header grows, so 1,495 reads took 1.7 s
 of a 2.3 s write on a mount. Windows now grow in both directions.
+
+## Results
+
+The `interfaces` benchmark on an idle 32-core host with 20 servers, without link-time optimization. Three alternating runs, in seconds; they include connecting.
+
+| read | 0.5.0 | with the cache | ratio to the local peer |
+|---|---|---|---|
+| HDF5, independent, 4 MB | 4.63, 4.94, 4.79 | 0.23, 0.22, 0.25 | 16 |
+| MPI-IO, independent with a strided view, 4 MB | 0.11, 0.12, 0.12 | 0.19, 0.16, 0.16 | 35 |
+| MPI-IO, 700 merged reads (the kept read-ahead alone) | 1.75, 1.92, 1.96 | 0.91, 1.02, 1.01 | 3.8 |
+| MPI-IO, 820 MB | 1.08, 1.21, 1.14 | 1.03, 1.13, 1.13 | 2.3 |
+
+That version also served a dense list of ranges from one span, and the second row became slower. The likely cause is that each rank then fetched the other
+ranks' short extents too. Lists now bypass the cache; that was not timed again on the idle host.

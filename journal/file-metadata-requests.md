@@ -29,3 +29,22 @@ The kernel follows each `lookup` with a `getattr`, and both read the node. Each 
 | compare `/proc/THREAD/syscall` at both requests | Before Linux 5.10, `execve` holds the lock of that file during its lookups. |
 | answer the `lookup` with the last attributes | If the file is then replaced, `stat` needs attributes from within the call, because the kernel repeats it only once. |
 | `READDIRPLUS` | The kernel discards attributes whose lifetime is 0. |
+
+## Times
+
+The `interfaces` benchmark on an idle 32-core host with 20 servers, without link-time optimization. Three alternating runs, in ms per file.
+
+| operation | 0.5.0 | now |
+|---|---|---|
+| `pipe_file` | 15.9, 18.7, 18.6 | 8.9, 10.0, 9.4 |
+| `pipe` | 16.5, 18.8, 18.0 | 0.66, 0.49, 0.31 |
+| `cat_file` | 4.6, 6.1, 5.3 | 4.3, 3.7, 4.0 |
+| `cat` | 4.4, 5.2, 5.3 | 0.26, 0.26, 0.27 |
+| `ls` | 2.2, 2.6, 2.5 | 0.09, 0.09, 0.09 |
+| `rm` | 10.8, 13.1, 11.7 | 0.48, 0.50, 0.50 |
+| mount: `tar x` | 58, 70, 61 | 66, 64, 62 |
+| `cp -r` | 26, 31, 29 | 32, 32, 31 |
+| `tar c` | 18, 22, 21 | 23, 26, 22 |
+| `rm -r` | 22, 25, 23 | 27, 30, 27 |
+
+The mount gained no time. The requests that it saves were concurrent, and those for `..` are sequential. Zarr URLs with small chunks are unchanged.

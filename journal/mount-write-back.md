@@ -25,3 +25,21 @@ The first queued mount had three faults, whose cases now also run with this opti
 - Such a program then renames its incomplete file over the last good one. The mount remembers the file, and refuses that.
 
 Appends stay commits, because a queued one would overwrite another host's.
+
+## Results
+
+The `interfaces` benchmark on an idle 32-core host with 20 servers, without link-time optimization. Three alternating runs, in seconds.
+
+| | 0.5.0 | `--write-back` | ratio to the local disk |
+|---|---|---|---|
+| `dd`, 1,500 calls of 4 KiB: write | 3.11, 3.51, 3.46 | 0.22, 0.22, 0.23 | 12 |
+| read | 0.86, 0.94, 0.96 | 0.18, 0.21, 0.20 | 31 |
+| Fortran records, 63 MB: write | 2.24, 2.11, 2.41 | 0.19, 0.19, 0.19 | 3.7 |
+| read | 0.54, 0.47, 0.59 | 0.22, 0.23, 0.23 | 6.4 |
+| classic NetCDF, 3 MB: write | 4.51, 4.96, 4.62 | 0.35, 0.40, 0.41 | 30 |
+| read | 0.30, 0.34, 0.29 | 0.08, 0.10, 0.11 | 14 |
+
+A queued write and a cached read of 4 KiB both take about 0.14 ms, which suggests that the FUSE round trip is what remains.
+
+Unmodified CM1 ran on such a mount with 4 ranks, and a server was killed after 2.8 MB of a restart file of 29 MB. After a new mount, the restarted run's
+restart files and output fields equalled those of an uninterrupted local run, byte for byte.

@@ -22,8 +22,6 @@ const WINDOW_COUNT_MAX: usize = 8;
 const GAP_BYTES_MAX: u64 = 32 << 10;
 /// A read of this length gains nothing from a window.
 const DIRECT_READ_BYTES_MIN: u64 = 256 << 10;
-/// A list of ranges is read as one span if it selects at least one in this many of its bytes.
-const SPARSENESS_MAX: u64 = 8;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a handle has read since the `content_version` of its file became `version`.
@@ -171,28 +169,19 @@ impl File {
         Ok((new_size.or(size).unwrap_or(u64::MAX).clamp(missing.start, missing.end) - offset) as usize)
     }
 
-    /// Like [`Self::continue_read`], with the visibility of [`Self::read_cached_at`], for a handle without queued writes.
+    /// Like [`Self::continue_read`] for a handle without queued writes. A single range is read by [`Self::read_cached_at`].
     pub async fn continue_cached_read(
         &self,
         ranges: &[Range<u64>],
-        mut buffer: &mut [u8],
+        buffer: &mut [u8],
         file_end: &mut Option<u64>,
     ) -> Result<usize> {
+        // A list already shares one lookup, and a window would also fetch the extents in its gaps.
+        let ([range], None) = (ranges, *file_end) else { return self.continue_read(ranges, buffer, file_end).await };
         self.check_ranges(ranges, buffer.len())?;
-        let start = ranges.iter().map(|range| range.start).min().unwrap_or(0);
-        let span_bytes = ranges.iter().map(|range| range.end - start).max().unwrap_or(0);
-        if file_end.is_some() || span_bytes > WINDOW_BYTES_MAX.min(SPARSENESS_MAX.saturating_mul(buffer.len() as u64)) {
-            return self.continue_read(ranges, buffer, file_end).await;
-        }
-        let mut span = vec![0; span_bytes as usize];
-        let valid_end = start + self.read_cached_at(self, start, &mut span).await? as u64;
-        *file_end = (valid_end < start + span_bytes).then_some(valid_end);
-        for range in ranges {
-            let (target, remainder) = buffer.split_at_mut((range.end - range.start) as usize);
-            target.copy_from_slice(&span[shift_range(range, start)]);
-            buffer = remainder;
-        }
-        Ok(ranges.iter().map(|range| range.end.min(valid_end).saturating_sub(range.start) as usize).sum())
+        let byte_count = self.read_cached_at(self, range.start, buffer).await?;
+        *file_end = (byte_count < buffer.len()).then_some(range.start + byte_count as u64);
+        Ok(byte_count)
     }
 
     /// Queues a write in `writer`, which is a handle of the same file. This handle keeps its cached bytes, and the file
