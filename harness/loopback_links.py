@@ -5,12 +5,18 @@ A server's traffic is classified by its listening port, so a connection that it 
 
 import contextlib
 import json
-from collections.abc import Iterable, Iterator, Mapping
+import socket
+import threading
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from ipaddress import IPv4Address
 from typing import NamedTuple
 
 from harness.namespaces import enter_network_namespace
+from harness.packet_filters import format_sets, replace_table
 from harness.processes import run_command
+from harness.servers import ServerProcesses
 
 BASE_PORT = 10000
 FIRST_HOST_ADDRESS = IPv4Address("10.1.0.1")
@@ -18,6 +24,10 @@ FIRST_HOST_ADDRESS = IPv4Address("10.1.0.1")
 SENDING_DEVICE = "lo"
 RECEIVING_DEVICE = "links"
 LOSSLESS_QUEUE_KIB = 262144
+DELAYED_BYTES_PER_SECOND = 500_000
+# Seconds of delay that a filling queue gains per second. A sudden delay would count as silence.
+DELAY_GROWTH = 0.2
+SO_SNDBUFFORCE = 32
 
 
 def run_tc_commands(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
@@ -61,6 +71,42 @@ def limit_ports(mbit_rates: Mapping[int, int]) -> Iterator[None]:
             commands += queue.list_creation_commands(rate, queue_kib=4096)
     run_tc_commands(commands)
     yield
+    run_tc_commands([f"qdisc delete dev {SENDING_DEVICE} root"])
+
+
+@contextlib.contextmanager
+def delay_servers(servers: ServerProcesses, indexes: Sequence[int], delay_seconds: float) -> Iterator[None]:
+    """During the block, the servers send through one queue that other traffic fills. It then also drops packets.
+
+    Unlike netem, this needs no further kernel module. The servers must have group ids.
+    """
+    queue, is_finished = Queue(SENDING_DEVICE, 1, bursts="burst 16k cburst 16k"), threading.Event()
+    queue_bytes = int(delay_seconds * DELAYED_BYTES_PER_SECOND)
+
+    def fill_queue() -> None:
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            sender.bind(("127.0.0.1", 0))
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_PRIORITY, 1 << 16 | queue.class_number)
+            sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 16 * queue_bytes)
+            start_time, sent_bytes = time.monotonic(), 0
+            while not is_finished.wait(0.01):
+                seconds = time.monotonic() - start_time
+                while sent_bytes < (seconds + min(delay_seconds, seconds * DELAY_GROWTH)) * DELAYED_BYTES_PER_SECOND:
+                    sent_bytes += sender.sendto(bytes(1000), sender.getsockname())
+
+    root_command = f"qdisc add dev {SENDING_DEVICE} root handle 1: htb direct_qlen 100000"
+    leaf_command = f"qdisc add dev {SENDING_DEVICE} parent 1:1 bfifo limit {queue_bytes}"
+    run_tc_commands([root_command, queue.format_rate_command(DELAYED_BYTES_PER_SECOND * 8 / 1e6), leaf_command])
+    groups, ports = format_sets(servers, indexes)
+    replace_table("delays", output=[f"meta skgid {groups} th dport != {ports} meta priority set 1:1"])
+    with ThreadPoolExecutor(1) as executor:
+        task = executor.submit(fill_queue)
+        try:
+            yield
+        finally:
+            is_finished.set()
+        task.result()
+    replace_table("delays")
     run_tc_commands([f"qdisc delete dev {SENDING_DEVICE} root"])
 
 
