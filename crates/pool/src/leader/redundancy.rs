@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_placement::Placement;
 use epochstore_protocol::{
     Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result,
     ServerEntry, ServerId, ServerState, ServerStatus,
@@ -16,6 +17,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Leader;
+use super::table::run_computation;
 use crate::node::Node;
 use crate::raft::Operation;
 use crate::state::ServerChange;
@@ -59,7 +61,8 @@ impl Leader {
             if is_complete && verdict.is_ok() {
                 let (unused, used) = servers.iter().partition::<Vec<_>, _>(|&&server| is_unused(&map, &groups, server));
                 // The state machine counts every server as a loss of every group.
-                match used.len() > PARITY_FRAGMENT_COUNT && is_one_domain(&map, &used) {
+                let is_domain = used.len() > PARITY_FRAGMENT_COUNT && is_one_domain(&map, &used);
+                match is_domain && can_new_stripes_survive(&map, &used).await? {
                     true => {
                         self.commit_operation(Operation::ChangeServers(ServerChange::ExcludeDomain(map.version, used)))
                             .await?
@@ -160,6 +163,18 @@ fn is_one_domain(map: &PoolMap, servers: &[ServerId]) -> bool {
     let names = servers.iter().map(|&server| map.get_server(server).map_or("", |entry| &entry.fault_domain));
     let names = BTreeSet::from_iter(names);
     names.len() == 1 && !names.contains("")
+}
+
+/// Returns whether the stripes that commit under `map` after the groups' reports survive the loss of `servers`.
+async fn can_new_stripes_survive(map: &Arc<PoolMap>, servers: &[ServerId]) -> Result<bool> {
+    let (placement, servers) = (Placement::new(map.clone()), servers.to_vec());
+    run_computation(move || {
+        (0..placement.get_map().parameters.group_count).all(|group| {
+            let members = placement.get_layout(GroupId(group)).members.iter();
+            members.filter(|member| servers.contains(member)).count() <= PARITY_FRAGMENT_COUNT
+        })
+    })
+    .await
 }
 
 /// Returns whether `server` is drained or rebuilt, and receives no new fragments.
