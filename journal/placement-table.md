@@ -56,9 +56,14 @@ checkpoint took 2.0 s, and the final imbalance was 1.000 (one run, on a loaded h
 - Spares first used the limit per fault domain that would balance whole rows. With all other slots fixed, a vacancy then often had only the failed server's own rack to go to: 1.26
   among 72 servers. The limit of the spares now rises by one if the result is above the bound, but never from two to three.
 - The first definition of an imbalance in `status` was any load above the optimum. Spares alone miss that by one slot in small pools, so it is now 1.05 times the optimum.
+- The exclusion of a running domain first checked only the holders that the groups reported. An empty pool of four racks accepted it, and a write that committed between the reports
+  and the new map would have lost three or more fragments. About 40 timed attempts did not hit that interval. The check now also counts each group's members.
 
 ## Limits
 
+- Arbitrary pools, weights and states (5,000 seeds of 20 events) gave no panic, and every table converged. With down servers, a change can replace two index replicas of a group, and rarely three:
+  the member that acts for a down replica is the next in the row, whose order changes. Moving it to the front would undo the interleaving of domains that narrow stripes rely on, so that was not built.
+- In five of those events, a pool with a limit of three members per domain had survived a domain's loss by chance, and no longer did. Four had down servers, and the fifth had seven groups.
 - A server that is reintegrated after its drain gets other slots, so its data moves again.
 - The substitutes of slow servers follow the order of all servers, so an extension, or the first table of an extended pool, changes them.
 - Whether data fits is checked by the administrator's client, from the stored bytes at that time. An extension is not checked, because its servers have not started.

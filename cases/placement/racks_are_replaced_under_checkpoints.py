@@ -2,7 +2,7 @@
 
 Each rack gives way to one with half as many servers of twice the weight. The pool service's leader is killed during one
 change, and two other servers during another. `CASE_RACK_COUNT=18` gives 72 servers. The control replaces no rack.
-Promises: OP6, FM1, and "Weights" in docs/operations/operations.md. Kind: a documented procedure, with failures within the model.
+Promises: OP6, OP26, FM1. Kind: a documented procedure, with failures within the model.
 """
 
 import os
@@ -11,7 +11,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rack_support import RackPool
+from rack_support import RackPool, wait_for_status
 from support import IS_CONTROL, MIB, assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 TIMEOUT_SECONDS = 900
@@ -39,7 +39,7 @@ def replace_racks(pool, servers, racks):
     pool.run_command("pool", "set-weight", 2, *[f"--domain=rack{rack}" for rack in new_racks])
     old_domains = [f"--domain=rack{rack}" for rack in racks]
     if racks.start == 0:
-        victims = [pool.get_status()["service_leader"]]
+        victims = [wait_for_status(pool, lambda status: status["service_leader"] is not None)["service_leader"]]
     else:
         victims = sorted(servers.processes)[-2:] if racks.stop >= RACK_COUNT else []
     pool.run_command("pool", "drain", *old_domains)
@@ -66,13 +66,14 @@ def check_behaviour(pool):
         with assert_success("the job"):
             durations = job.result()
     verify_checkpoint(pool.open_run("stored"), 1)
-    status = pool.get_status()
-    detail = (
-        f"{len(durations)} checkpoints took up to {max(durations):.1f} s; health={status['health']}, "
-        f"servers_up={status['servers_up']}, imbalance={status['imbalance']:.3f}, map_version={status['map_version']}"
+    status = wait_for_status(
+        pool, lambda status: status["health"] == "healthy" and status["tolerated_domain_failure_count"] >= 1
     )
-    assert_true(status["imbalance"] <= 1.05 and status["health"] == "healthy", detail)
-    assert_true(status["tolerated_domain_failure_count"] >= 1, detail)
+    detail = (
+        f"{len(durations)} checkpoints took up to {max(durations):.1f} s; servers_up={status['servers_up']}, "
+        f"imbalance={status['imbalance']:.3f}, map_version={status['map_version']}"
+    )
+    assert_true(status["imbalance"] <= 1.05, detail)
     return detail
 
 

@@ -1,12 +1,12 @@
 """Weights divide the data, a step whose data does not fit is refused, and a whole running rack can be excluded.
 
 The pool has ten racks of two small servers. Four racks of four large servers join it.
-Promises: OP6, and "Weights" in docs/operations/operations.md. Kind: documented procedures.
+Promises: OP6, OP26, OP27. Kind: documented procedures.
 """
 
 import signal
 
-from rack_support import RackPool
+from rack_support import RackPool, wait_for_status
 from support import MIB, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 TIMEOUT_SECONDS = 300
@@ -34,16 +34,17 @@ def check_behaviour(pool):
     large_servers = range(SMALL_COUNT, SMALL_COUNT + 16)
     pool.run_command("pool", "set-weight", 0.5, *range(SMALL_COUNT))
     pool.run_command("wait", "--timeout", 60)
-    status = pool.get_status()
-    assert_true(status["health"] == "impaired" and "imbalance" in status["problems"][0], f"{status['problems']}")
-    assert_true(status["tolerated_domain_failure_count"] == 1, "the balance has cost the tolerance of a rack")
+    status = wait_for_status(
+        pool, lambda status: status["tolerated_domain_failure_count"] == 1 and len(status["problems"]) <= 1
+    )
+    assert_true(status["health"] == "impaired" and "imbalance" in str(status["problems"]), f"{status['problems']}")
 
     pool.run_command("pool", "set-weight", 0.75, "--domain=rack10", *large_servers[4:])
     pool.run_command("pool", "set-weight", 1, *range(SMALL_COUNT))
     pool.run_command("wait", "--timeout", 60)
-    status = pool.get_status()
+    status = wait_for_status(pool, lambda status: status["health"] == "healthy")
     counts = [server["group_count"] for server in status["servers"]]
-    assert_true(status["health"] == "healthy" and {*counts[:SMALL_COUNT]} == {45}, f"{status['problems']} {counts}")
+    assert_true({*counts[:SMALL_COUNT]} == {45}, f"group_counts={counts}")
 
     pool.run_command("pool", "exclude", "--domain=rack10")
     servers.stop_servers(large_servers[:4], signal.SIGKILL)

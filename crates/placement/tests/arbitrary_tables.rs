@@ -1,0 +1,107 @@
+//! The planner on arbitrary pools, weights and states. A panic in it would end each leader of the pool service in turn.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use common::{compute_layouts, create_map};
+use epochstore_placement::{Placement, create_first_table, plan_table_change};
+use epochstore_protocol::{GroupId, Incarnation, PoolMap, ServerEntry, ServerId, ServerState, mix_bits};
+
+const WEIGHTS: [&str; 8] = ["0.01", "0.5", "0.99", "1", "1", "2", "7.3", "1000"];
+const CHANGE_COUNT_MAX: usize = 100;
+
+fn is_assigned(map: &PoolMap, server: ServerId) -> bool {
+    !matches!(map.servers[server.0 as usize].state, ServerState::Draining | ServerState::Excluded)
+}
+
+/// Applies one event after which at least five servers are assigned, and three are up.
+fn change_map(map: &mut PoolMap, domain_count: usize, draw_number: &mut impl FnMut(usize) -> usize) {
+    use ServerState::{Down, Draining, Excluded, Returning, Up};
+    let (mut changed_map, event) = (map.clone(), draw_number(8));
+    let servers = Vec::from_iter((0..=draw_number(5)).map(|_| ServerId(draw_number(map.servers.len()) as u32)));
+    if event < 3 && map.table.is_none() {
+        changed_map.change_table(&create_first_table(map)).unwrap();
+    }
+    if event == 0 {
+        for _ in &servers {
+            let fault_domain = if domain_count == 0 { String::new() } else { format!("rack-{}", draw_number(12)) };
+            let (state, incarnation) = [(Up, Incarnation(1)), (Down, Incarnation(0))][draw_number(4) / 3];
+            changed_map.servers.push(ServerEntry { fault_domain, state, incarnation, ..map.servers[0].clone() });
+        }
+    } else if event < 3 {
+        changed_map.set_weight(&servers, WEIGHTS[draw_number(WEIGHTS.len())].parse().unwrap()).unwrap();
+    } else {
+        let state = [Up, Up, Down, Down, Returning, Draining, Excluded][draw_number(7)];
+        for server in servers {
+            let entry = &mut changed_map.servers[server.0 as usize];
+            (entry.state, entry.incarnation) = (state, Incarnation(1));
+        }
+    }
+    let servers =
+        changed_map.iter_servers().filter(|&(id, entry)| entry.has_started() && is_assigned(&changed_map, id));
+    if servers.count() >= 5 && changed_map.servers.iter().filter(|entry| entry.state.is_up()).count() >= 3 {
+        *map = PoolMap { version: changed_map.get_next_version(), ..changed_map };
+    }
+}
+
+/// Returns whether the table needed a change. Group G is ready if bit G % 64 of `ready_mask` is set.
+/// Without `is_strict`, any count of index replicas may change while a server is down.
+fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, label: &str) -> bool {
+    let is_ready = |group: GroupId| ready_mask >> (group.0 % 64) & 1 == 1;
+    let Some(change) = plan_table_change(map, |server| is_assigned(map, server), is_ready) else { return false };
+    let old_layouts = compute_layouts(map);
+    Arc::make_mut(map).change_table(&change).unwrap();
+    let has_down_server = map.iter_servers().any(|(server, entry)| is_assigned(map, server) && !entry.state.is_up());
+    for (group, (old, new)) in (0..).map(GroupId).zip(old_layouts.iter().zip(compute_layouts(map))) {
+        let added_count = new.replicas.iter().filter(|replica| !old.replicas.contains(replica)).count();
+        let is_valid = BTreeSet::from_iter(&new.members).len() == new.members.len()
+            && new.members.len() >= old.members.len()
+            && new.replicas.len() == old.replicas.len()
+            && new.replicas.iter().all(|replica| new.members.contains(replica));
+        assert!(is_valid, "{label} group={group}: {old:?} became {new:?}");
+        let is_exempt = has_down_server && !is_strict;
+        assert!(
+            is_exempt || added_count <= usize::from(is_ready(group)),
+            "{label} group={group} added_count={added_count}"
+        );
+    }
+    true
+}
+
+/// `EPOCHSTORE_HISTORY_FACTOR` multiplies the count of seeds.
+fn check_histories(is_strict: bool) {
+    let factor: u64 = std::env::var("EPOCHSTORE_HISTORY_FACTOR").map_or(1, |text| text.parse().unwrap());
+    for seed in 0..100 * factor {
+        let mut numbers = (seed << 32..).map(mix_bits);
+        let mut draw_number = |bound: usize| numbers.next().unwrap() as usize % bound;
+        let (initial_count, domain_count) = (5 + draw_number(40), draw_number(14));
+        let mut map = create_map(initial_count, initial_count + draw_number(2) * draw_number(20), domain_count);
+        map.parameters.group_count = [1, 2, 7, 12, 64, map.parameters.group_count][draw_number(6)];
+        let mut map = Arc::new(map);
+        for event in 0..20 {
+            let label = format!("seed={seed} event={event}");
+            change_map(Arc::make_mut(&mut map), domain_count, &mut draw_number);
+            apply_next_change(&mut map, draw_number(usize::MAX) as u64, is_strict, &label);
+            if draw_number(2) == 0 {
+                let has_converged =
+                    (0..CHANGE_COUNT_MAX).any(|_| !apply_next_change(&mut map, u64::MAX, is_strict, &label));
+                assert!(has_converged, "{label}: the table still changes after {CHANGE_COUNT_MAX} changes");
+            }
+            Placement::new(map.clone()).compute_balance();
+        }
+    }
+}
+
+#[test]
+fn arbitrary_histories_converge() {
+    check_histories(false);
+}
+
+/// A known issue: the members that act for down replicas follow the order of the row, which a change can alter.
+#[test]
+#[should_panic(expected = "added_count=")]
+fn a_change_beside_down_servers_replaces_one_replica() {
+    check_histories(true);
+}
