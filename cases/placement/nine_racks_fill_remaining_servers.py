@@ -5,9 +5,10 @@ Promises: OP4, OP26. Kind: failures within the model.
 """
 
 import signal
+import time
 
 from rack_support import RackPool
-from support import IS_CONTROL, assert_true, run_case, wait_until
+from support import IS_CONTROL, assert_true, run_case
 
 SERVER_COUNT, RACK_SIZE = 36, 4
 
@@ -17,15 +18,11 @@ def check_behaviour(pool):
     servers = RackPool(pool).create_pool(racks, "--groups", SERVER_COUNT, capacity="40MiB")
     servers.write_chunks(8 * SERVER_COUNT)
     servers.stop_servers([0, RACK_SIZE if IS_CONTROL else 1], signal.SIGKILL)
-
-    def has_full_server():
-        return any(problem.startswith("no space") for problem in pool.get_status()["problems"])
-
-    def has_rebuild_ended():
-        return has_full_server() or pool.run_command("wait", "--timeout", 2, check=False).returncode == 0
-
-    has_ended = wait_until(has_rebuild_ended, 120)
-    assert_true(has_ended and not has_full_server(), f"the rebuild is incomplete: {pool.get_status()['problems']}")
+    deadline = time.monotonic() + 120
+    while pool.run_command("wait", "--timeout", 2, check=False).returncode != 0:
+        problems = pool.get_status()["problems"]
+        is_full = any(problem.startswith("no space") for problem in problems)
+        assert_true(not is_full and time.monotonic() < deadline, f"the rebuild is incomplete: {problems}")
     return f"the servers store up to {max(servers.list_stored_mib())} MiB"
 
 
