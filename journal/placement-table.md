@@ -58,6 +58,8 @@ checkpoint took 2.0 s, and the final imbalance was 1.000 (one run, on a loaded h
 - The first definition of an imbalance in `status` was any load above the optimum. Spares alone miss that by one slot in small pools, so it is now 1.05 times the optimum.
 - The exclusion of a running domain first checked only the holders that the groups reported. An empty pool of four racks accepted it, and a write that committed between the reports
   and the new map would have lost three or more fragments. About 40 timed attempts did not hit that interval. The check now also counts each group's members.
+- The check of a weight first covered only fragments. A weight of 10 on one of 20 servers took it from half of its `index_memory` to 256%, and the pool refused writes until the weight was lowered.
+  The check now estimates the index memory too. Removals are not checked for it: they spread their indexes over all servers, and an operator may have to remove a server in any case.
 
 ## Limits
 

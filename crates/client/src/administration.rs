@@ -115,13 +115,13 @@ impl Pool {
 
     /// Gives `servers` a weight, and starts moving data until every server has its share. Fails if a share does not fit.
     pub async fn set_weight(&self, servers: Vec<ServerId>, weight: Weight) -> Result<()> {
-        self.check_capacity(|map| Ok(map.set_weight(&servers, weight)?)).await?;
+        self.check_capacity(true, |map| Ok(map.set_weight(&servers, weight)?)).await?;
         self.update_service(PoolRequest::SetWeight(servers, weight)).await
     }
 
     /// The data of a server that is not up moves with or without its removal.
     async fn check_removal(&self, servers: &[ServerId], state: ServerState) -> Result<()> {
-        self.check_capacity(|map| {
+        self.check_capacity(false, |map| {
             let entries = (0..).map(ServerId).zip(&mut map.servers);
             let removed = entries.filter(|(server, entry)| servers.contains(server) && entry.state.is_up());
             removed.for_each(|(_, entry)| entry.state = state);

@@ -10,8 +10,12 @@ use crate::{Error, Pool, Result};
 
 impl Pool {
     /// Fails if the stored data would not fit once `edit_map` and the rebalancing that follows it have changed the map.
-    /// Servers that do not answer, and their groups, are left out.
-    pub(crate) async fn check_capacity(&self, edit_map: impl FnOnce(&mut PoolMap) -> Result<()>) -> Result<()> {
+    /// Servers that do not answer, and their groups, are left out. With `is_index_checked`, the indexes must fit too.
+    pub(crate) async fn check_capacity(
+        &self,
+        is_index_checked: bool,
+        edit_map: impl FnOnce(&mut PoolMap) -> Result<()>,
+    ) -> Result<()> {
         let placement = self.fetch_current_placement().await?;
         let mut map = PoolMap::clone(placement.get_map());
         if map.table.is_none() {
@@ -23,13 +27,42 @@ impl Pool {
             return Ok(());
         }
         let reports = self.fetch_server_statuses(placement.get_map()).await?;
-        check_reports(&placement, &Placement::new(balance_map(map)), &reports)
+        let planned = Placement::new(balance_map(map));
+        check_reports(&placement, &planned, &reports)?;
+        if is_index_checked { check_index_memory(&placement, &planned, &reports) } else { Ok(()) }
     }
 }
 
 fn balance_map(map: PoolMap) -> Arc<PoolMap> {
     let states = Vec::from_iter(map.servers.iter().map(|entry| entry.state));
     compute_final_map(map, |server| !matches!(states[server.0 as usize], ServerState::Draining | ServerState::Excluded))
+}
+
+/// Estimates the memory of the entries that a server gains from the pool's mean per entry.
+fn check_index_memory(current: &Placement, planned: &Placement, reports: &[ServerStatus]) -> Result<()> {
+    let [current_counts, planned_counts] = [current, planned].map(|placement| {
+        let mut entry_counts = BTreeMap::<ServerId, f64>::new();
+        for group in reports.iter().flat_map(|report| &report.groups) {
+            let entry_count: f64 = group.containers.iter().map(|usage| usage.index_entry_count as f64).sum();
+            let replicas = placement.find_layout(group.group).into_iter().flat_map(|layout| &layout.replicas);
+            replicas.for_each(|&replica| *entry_counts.entry(replica).or_default() += entry_count);
+        }
+        entry_counts
+    });
+    let total_bytes: f64 = reports.iter().map(|report| report.index_memory_bytes as f64).sum();
+    let entry_bytes = total_bytes / current_counts.values().sum::<f64>().max(1.0);
+    for report in reports {
+        let (server, limit_bytes) = (report.instance.server, report.index_memory_limit_bytes);
+        let added_count = planned_counts.get(&server).unwrap_or(&0.0) - current_counts.get(&server).unwrap_or(&0.0);
+        let needed_bytes = report.index_memory_bytes.saturating_add((added_count * entry_bytes) as u64);
+        if added_count > 0.0 && needed_bytes > limit_bytes {
+            return Err(Error::NoSpace(format!(
+                "the indexes would not fit: server {server} would need about {needed_bytes} bytes, and has \
+                 index_memory={limit_bytes}; first raise that, delete data, or choose weights that follow it"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn check_reports(current: &Placement, planned: &Placement, reports: &[ServerStatus]) -> Result<()> {
