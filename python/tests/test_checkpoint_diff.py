@@ -75,7 +75,19 @@ def test_definitions_strings_scalars_and_attributes_are_compared(run: epochstore
     [([], "name two checkpoints"), (["--other-step", 9], "step"), (["--step", 1, "--variable", "typo"], "typo")],
 )
 def test_missing_choice_is_refused(run: epochstore.Run, arguments: list[object], message: str) -> None:
-    write_checkpoint(run, 1, np.zeros(3), axis=0)
+    for step in 1, 2:
+        write_checkpoint(run, step, np.zeros(3), axis=0)
     status, rows, error = run_diff(run, *arguments)
     assert (status, rows) == (1, [])
     assert message in error
+
+
+def test_checkpoint_is_not_compared_with_itself(run: epochstore.Run) -> None:
+    write_checkpoint(run, 200, np.full(3, 1), axis=0)
+    first_id = run.open_checkpoint().id
+    write_checkpoint(run, 200, np.full(3, 2), axis=0)
+    for arguments in ["--step", 200], ["--step", 200, "--other-step", 200], ["--other-container", run.name]:
+        status, _, error = run_diff(run, *arguments)
+        assert status == 1
+        assert "both sides select step 200" in error
+    assert run_diff(run, "--id", first_id)[1] == [["u", "3 elements, first at [0]", "1", "2"]]

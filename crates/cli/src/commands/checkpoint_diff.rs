@@ -1,9 +1,7 @@
 //! `checkpoint diff`: names the variables and attributes in which two checkpoints differ.
 
-use anyhow::{Result, bail, ensure};
-use epochstore_dataset::{
-    CheckpointReader, CheckpointSelector, Difference, DifferenceKind, ElementDifference, Run, VariableDefinition,
-};
+use anyhow::{Result, bail};
+use epochstore_dataset::{CheckpointReader, Difference, DifferenceKind, ElementDifference, Run, VariableDefinition};
 
 use super::checkpoint::{Choice, format_fill_value, format_shape};
 use crate::context::Context;
@@ -34,15 +32,19 @@ pub async fn run_command(context: &Context, arguments: &Arguments) -> Result<()>
         step: other_step.or(choice.step.filter(|_| other_container.is_some() && other_id.is_none())),
         id: *other_id,
     };
-    let is_latest = |choice: &Choice| choice.get_selector() == CheckpointSelector::Latest;
-    ensure!(
-        other_container.is_some() || !is_latest(choice) || !is_latest(&other),
-        "name two checkpoints with --step, --other-step or --other-container"
-    );
     let open_checkpoint = async |choice: &Choice| -> Result<CheckpointReader> {
         Ok(Run::new(context.open_container(&choice.container).await?).open_checkpoint(choice.get_selector()).await?)
     };
     let (first, second) = (open_checkpoint(choice).await?, open_checkpoint(&other).await?);
+    if choice.container == other.container && first.get_id() == second.get_id() {
+        tokio::join!(first.close(), second.close());
+        bail!(
+            "both sides select step {} (id {}); name two checkpoints with --step, --id, --other-step, --other-id or \
+             --other-container",
+            first.get_step(),
+            first.get_id()
+        );
+    }
     let bar = start_transfer_bar(Some(0));
     let report_progress = |byte_count, total_bytes| {
         bar.set_length(total_bytes);
