@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use epochstore_protocol::{GroupId, StridedSpan, StripeId, StripeLocation, append_span_bytes, count_span_bytes};
+use epochstore_protocol::{
+    GroupId, PARITY_FRAGMENT_COUNT, StridedSpan, StripeId, StripeLocation, StripeShape, append_span_bytes,
+    count_span_bytes,
+};
 use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -52,15 +55,8 @@ impl DegradedStripes {
         let stripe = match stripes.iter().find(|stripe| stripe.id == location.id) {
             Some(stripe) => stripe.clone(),
             None => {
-                let selected_bytes = count_span_bytes(spans);
-                if selected_bytes < fragment_bytes || (selected_bytes as f64) < DENSITY_MIN * (end - start) as f64 {
-                    return None;
-                }
-                let down_indexes = container.get_session().find_down_indexes(location);
-                let has_down_fragment = |start: u64, end: u64| (start..end).any(|index| down_indexes & 1 << index != 0);
-                let is_scanned =
-                    start < fragment_bytes && !is_first && has_down_fragment(0, location.shape.data_count.into());
-                if !is_scanned && !has_down_fragment(start / fragment_bytes, end.div_ceil(fragment_bytes)) {
+                let find_down_indexes = || container.get_session().find_down_indexes(location);
+                if !is_stripe_shared(location.shape, spans, is_first, find_down_indexes) {
                     return None;
                 }
                 stripes.push(SharedStripe::allocate(container, location)?);
@@ -74,6 +70,26 @@ impl DegradedStripes {
         stripes.drain(..excess_count);
         Some(stripe)
     }
+}
+
+/// Returns whether a read of `spans`, which are not empty, fetches the whole stripe.
+fn is_stripe_shared(
+    shape: StripeShape,
+    spans: &[StridedSpan],
+    is_first: bool,
+    find_down_indexes: impl Fn() -> u32,
+) -> bool {
+    let (start, end) = (spans[0].start, spans[spans.len() - 1].get_end());
+    let (fragment_bytes, selected_bytes) = (u64::from(shape.get_fragment_bytes()), count_span_bytes(spans));
+    if selected_bytes < fragment_bytes || (selected_bytes as f64) < DENSITY_MIN * (end - start) as f64 {
+        return false;
+    }
+    let down_indexes = find_down_indexes();
+    let has_down_fragment = |start: u64, end: u64| (start..end).any(|index| down_indexes & 1 << index != 0);
+    let is_scanned = start < fragment_bytes && !is_first && has_down_fragment(0, shape.data_count.into());
+    // A read of an undecodable stripe waits for its down holders, although `spans` may need none of them.
+    let is_decodable = down_indexes.count_ones() as usize <= PARITY_FRAGMENT_COUNT;
+    is_decodable && (is_scanned || has_down_fragment(start / fragment_bytes, end.div_ceil(fragment_bytes)))
 }
 
 impl SharedStripe {
@@ -114,5 +130,19 @@ impl SharedStripe {
 impl Drop for SharedStripe {
     fn drop(&mut self) {
         self.total.0.fetch_sub(self.byte_count, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scan_shares_only_a_degraded_stripe_that_is_decodable() {
+        let (shape, spans) =
+            (StripeShape { payload_bytes: 16_000, data_count: 16 }, [StridedSpan::new_contiguous(0, 2000)]);
+        let results =
+            [0, 0x100, 0x300, 0x700].map(|down_indexes| is_stripe_shared(shape, &spans, false, || down_indexes));
+        assert_eq!(results, [false, true, true, false]);
     }
 }
