@@ -157,3 +157,32 @@ async fn ranks_share_the_fetches_and_refuse_lost_repeated_and_damaged_messages()
     let error = second[receiver as usize].receive_message(sender, &bytes).unwrap_err();
     assert!(error.to_string().contains("have opened different checkpoints"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gets_of_deeply_overlapping_puts_are_independent() {
+    let (cluster, mut random) = (start_cluster(5), StdRng::seed_from_u64(1));
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let run = Run::new(pool.create_container("overlaps", Default::default()).await.unwrap());
+    for (put_count, is_exchanged) in [(3, true), (30, false)] {
+        let writer = run.begin_checkpoint(put_count as i64, CheckpointSelector::Latest).await.unwrap();
+        let variable = writer.define_variable("u", VariableDefinition::new(DataType::UInt16, &SHAPE)).await.unwrap();
+        let (mut field, row_bytes) = (vec![0; (2 * SHAPE[0] * SHAPE[1]) as usize], 2 * SHAPE[1] as usize);
+        for first_row in 0..put_count {
+            let rows = generate_bytes(first_row, 500 * row_bytes);
+            let slab = Selection::new(&[first_row, 0], &[500, SHAPE[1]]).into();
+            variable.put(&slab, &rows[..], &MemoryLayout::Dense).await.unwrap();
+            field[first_row as usize * row_bytes..][..rows.len()].copy_from_slice(&rows);
+        }
+        writer.commit().await.unwrap();
+        let checkpoint = run.open_checkpoint(CheckpointSelector::Latest).await.unwrap();
+        let (ranks, gets) = defer_columns(&pool, &checkpoint).await;
+        let mut exchanges = begin_exchanges(&ranks).await.unwrap();
+        let claims = take_messages(&mut exchanges).await.unwrap();
+        assert_eq!(!claims.is_empty(), is_exchanged, "put_count={put_count}");
+        for (sender, receiver, bytes) in claims {
+            exchanges[receiver as usize].receive_message(sender, &bytes).unwrap();
+        }
+        while !run_phase(&mut random, &mut exchanges).await.unwrap() {}
+        check_columns(gets, &field).await;
+    }
+}

@@ -184,6 +184,16 @@ impl Transfer {
         matches!(self.kind, TransferKind::Slab { .. })
     }
 
+    /// Returns the count of one target's elements that both transfers set, or 0 unless both are [`Self::is_slab`].
+    pub(crate) fn count_slab_overlap(&self, other: &Self) -> u64 {
+        match (&self.kind, &other.kind) {
+            (TransferKind::Slab { destination, .. }, TransferKind::Slab { destination: other, .. }) => {
+                intersect_slabs(destination, other).map_or(0, |(common, _)| common.get_element_count())
+            }
+            _ => 0,
+        }
+    }
+
     /// Calls `visit(offset, length)` for bytes that this transfer sets in a buffer, among them all that `other` sets too.
     /// Both have one target, with the shape and the layout of [`Self::deliver`].
     pub(crate) fn visit_overlap(

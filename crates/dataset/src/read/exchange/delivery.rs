@@ -28,6 +28,8 @@ const STEP_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 20, 8..=64);
 const ORDERED_STEP_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 2..=8);
 /// The comparison of a step of a list of runs costs as much as this many others.
 const LIST_STEP_WEIGHT: usize = 32;
+/// Upper bound of the overlaps of all pairs of a get's boxes, as a multiple of their elements. A delivery restores each overlap.
+const OVERLAP_FACTOR_MAX: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Delivery {
@@ -50,6 +52,20 @@ struct ExchangedGet {
 
 fn get_transfer_key(transfer: &Arc<Transfer>) -> usize {
     Arc::as_ptr(transfer).addr()
+}
+
+/// Returns whether the delivery of overlapping `steps` in any order would need too many comparisons or copies.
+fn is_reordering_costly(steps: &[Step]) -> bool {
+    let weights = steps.iter().map(|step| if step.transfer.is_slab() { 1 } else { LIST_STEP_WEIGHT });
+    if ORDERED_STEP_COUNT_MAX.is_exceeded_by(weights.sum::<usize>()) {
+        return true;
+    }
+    let overlaps = steps.iter().enumerate().flat_map(|(index, step)| {
+        let earlier_steps = steps[..index].iter().filter(|earlier| earlier.target == step.target);
+        earlier_steps.map(|earlier| earlier.transfer.count_slab_overlap(&step.transfer))
+    });
+    overlaps.sum::<u64>()
+        > OVERLAP_FACTOR_MAX * steps.iter().map(|step| step.transfer.get_delivered_count()).sum::<u64>()
 }
 
 impl Delivery {
@@ -100,8 +116,7 @@ impl Delivery {
         let planner = planners.find_planner(&checkpoint.index, decomposition);
         let plan = planner.continue_plan(planner.start_plan(*variable).await?)?;
         let may_overlap = checkpoint.index.get_tiling(*variable) != Tiling::Disjoint;
-        let weights = plan.steps.iter().map(|step| if step.transfer.is_slab() { 1 } else { LIST_STEP_WEIGHT });
-        if plan.remainder.is_some() || (may_overlap && ORDERED_STEP_COUNT_MAX.is_exceeded_by(weights.sum::<usize>())) {
+        if plan.remainder.is_some() || (may_overlap && is_reordering_costly(&plan.steps)) {
             return Ok(None);
         }
         checkpoint.record_size(*variable, decomposition);
