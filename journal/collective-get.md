@@ -18,6 +18,8 @@ with nothing read ahead. Deferring the existing non-blocking gets also spares Fo
 **Owners push, and receivers accept any order.** Delivery in the order of the steps would need either rounds of all ranks or unbounded
 queues, because two owners' bounded buffers can wait for each other's receivers. The order matters only where puts overlap. A step that
 arrives late therefore saves and restores the common elements of later ones. For hyperslabs that is a computed intersection.
+A bound on the count of steps alone was not enough, because the copies are quadratic in the depth of the overlap. With 400 puts of 4 MiB, each shifted by a row,
+two ranks took 49 s and 400 MB each, against 0.7 s and 95 MB independently. A get is now independent if the overlaps of all pairs exceed four times its steps' elements.
 
 **Streams are divided in proportion to the needs.** The first three rows are calculated for 40,000 writers and 27,000 readers in square grids.
 The last is from the unit test of the same ratio, with 2,500 writers.

@@ -13,12 +13,15 @@ the devices read 1.12 bytes per byte, and so allow 89%. The job was `scale-model
 
 The cost: in a session that has read little, a partial read of more than 32 KiB of a paused holder's fragment waits for the pool's
 detection or for 3 s of silence. Asking the holder whether it is alive would tell a queue from a pause, but its answer would also reset the timeout of a hung disk.
+With one of 18 servers paused, the slowest of a new session's 24 gets of 200 KiB or 1 MiB took 1.0 to 2.2 s in four trials, against 0.07 to 0.9 s in 0.5.0.
+That is paid once per session. Gets of 16 KiB and of 4 MiB took under 0.1 s in both.
 
 ## Stripes with a lost fragment
 
 Decoding a fragment needs the same range of 16 others. Batches end anywhere in a stripe, so both neighbours fetched most of it. A dense read of such
 a stripe now fetches it whole, and the stream keeps it for the next read. Healthy reads are unchanged. Aligning batches instead would not work for
-compressed streams, whose pieces and blocks cross units.
+compressed streams, whose pieces and blocks cross units. A stripe with three down holders is not shared: a read of its other fragments
+took 1 s instead of 0.01 s, because it first tried the whole.
 
 | two of 18 servers down; 36 writers, 25 readers | received bytes per byte: before; after | time over a healthy restart's: before; after |
 |---|---|---|
