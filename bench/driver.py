@@ -12,6 +12,7 @@ from harness.assertions import HarnessError
 # The module and the summary of each subcommand.
 SUBCOMMANDS = {
     "ranks": ("ranks.command", "the main job: checkpoints and a restart with one process per rank"),
+    "projection": ("projection.command", "that job's times at full scale, from measured unit costs"),
     "routed": ("routed.command", "that job on separate hosts' links: rack faults, and small jobs beside it"),
     "restart": ("restart.command", "its restart as an MPI job, with independent and collective gets"),
     "full-pool": ("ranks.full_pool", "that job on servers with the index of 100 full-size checkpoints"),

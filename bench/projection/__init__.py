@@ -1,0 +1,1 @@
+"""The main job's times, computed from measured unit costs."""
