@@ -18,6 +18,8 @@ current ones.
 - [snapshots](snapshots.md): overlapping the steps of a snapshot, and cheaper small commits.
 - [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
 - [writer-streams](writer-streams.md): checkpoints as one stream per rank, with a manifest that the commit merges.
+- [projection](projection.md): the projection as a program, and its errors at other sizes.
+- [main-job-concurrency](main-job-concurrency.md): 40,000 ranks on 512 servers failed behind late machines.
 - [scale-model](scale-model.md): a benchmark with the main job's proportions, host links and real fields.
 - [stream-format](stream-format.md): the block index of compressed streams, tiles against rows, and the choice of effort.
 - [fused-encoding](fused-encoding.md): checksums and parities in one pass.

@@ -5,3 +5,20 @@ The shares by host, the compressed streams and the verdicts on flapping and slow
 
 **Why many machines.** One host allows 32,768 threads, and the job has 5 million connections. Ranks in waves show the commit's cost, but not the congestion
 that caused the false verdicts of the last such run. That run's 64 machines with 8 cores had no memory to spare, so this one has the same size.
+
+**Method.** Each machine is a fault domain with 8 servers and 625 ranks. A rank puts 400 columns of the storm's fields, 7.7 MB in all, and flushes. The plan had three checkpoints,
+512 readers, one machine's servers paused from 40% of the last, and a restart on 27,000 ranks. The network is tunnelled on the same cores.
+
+**Result.** No run completed its first checkpoint, so the later steps did not run. No fault had been injected.
+
+| commit | machines | failure after 30 s |
+|---|---|---|
+| c61b3f2c | One needed three times the others' processor time, and had 95,000 TCP timeouts against about 1,000. Its servers received 2 to 3 MiB/s against 50, and answered pings after 4 to 11 s. | Groups with a replica there were "waiting for servers to store its index". |
+| 2991e7a0 | the same | The pool service did not answer. |
+| c61b3f2c | That one was replaced. Several others, that of the pool service's leader included, had a fifth to a half of their processor time stolen. | The flushes got no ticket. The leader kept its role, and 3,049 reports of silent servers changed nothing. |
+
+In both runs of c61b3f2c the map stayed at its first version. Late answers extend the detector's timeouts up to twelvefold, while a call fails after 30 s. So a rack that
+is late, but not silent, costs more than a dead one. `late_rack_fails_checkpoint` reproduces the leader's case on one host.
+
+**Wrong guess.** I suspected a regression, until 0.5.0 failed on the same machines. One failure of each does not show that they are equal.
+A job that ends with the MPI helper's commit needs no ticket, but the benchmark flushes explicitly.

@@ -37,4 +37,15 @@ the slowest hosts' and the tail's.
 
 Nothing was changed for these. The fields took 5.9 s and then 4.5 s, with 2 s and 0.6 s for the start; their busiest host's link needs 3.3 s and 2.8 s.
 
+**The read path and the placement table.** Three alternating runs on an idle host, in seconds, of all changes between these commits together.
+
+| | 82d138b5 | 58770c1d |
+|---|---|---|
+| checkpoint of incompressible bytes | 15.2, 13.7, 14.9 | 14.3, 15.3, 13.8 |
+| their restart | 13.6, 13.8, 13.6 | 12.5, 12.5, 12.2 |
+| checkpoint of the fields | 5.7, 6.0, 5.6 | **7.3, 6.5, 7.5** |
+| their restart | 5.4, 6.2, 5.2 | 5.3, 6.8, 5.7 |
+
+The fields' checkpoint is slower in all three, for an unknown reason. A single run of 680f1b34, which has the same write path, took 6.0 s, and the same code as 82d138b5 once took 6.9 to 8.7 s.
+
 **Limit.** A rank has one stripe instead of 700, so it has no pipeline, and its headers and block index weigh more. A fragment takes 1,000 times longer on a link, while timeouts are unchanged.

@@ -6,7 +6,8 @@ import tomllib
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-CODING_OVERHEAD = 1.125
+from bench.results import CODING_OVERHEAD
+
 GIGABYTE = 1e9
 
 
