@@ -12,6 +12,7 @@ from bench.results import CODING_OVERHEAD, print_result
 from bench.routed.domain_faults import FAULTS, measure_domain_fault
 from bench.routed.pool import RoutedPool, add_limit, compute_link_seconds, read_checkpoint, start_pool, write_checkpoint
 from bench.routed.shared_pool import measure_shared_pool
+from bench.routed.transfer import measure_transfer_faults, measure_transfer_rates
 from harness.pool import Record
 
 
@@ -40,6 +41,14 @@ CASES = {
         measure_shared_pool,
         "--servers 20 --client-links 8 --ranks 512 --restart-ranks 343 --variables 12",
     ),
+    "transfer": (
+        measure_transfer_rates,
+        "--servers 20 --server-mbit 400 --client-links 8 --client-mbit 200 --ranks 128 --restart-ranks 27",
+    ),
+    "transfer-faults": (
+        measure_transfer_faults,
+        "--servers 12 --client-mbit 100 --ranks 2048 --restart-ranks 343 --piece-bytes 32000 --timeout 600",
+    ),
 } | {
     f"domain-{fault}": (measure_domain_fault, f"--servers 40 --domains 10 --server-mbit 50 --fault {fault}")
     for fault in FAULTS
@@ -64,6 +73,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--fault", choices=FAULTS, help=argparse.SUPPRESS)
     add("--flap-seconds", type=float, nargs=2, default=[2, 1], help="domain-flapping: outage and service durations")
     add("--small-jobs", type=int, default=8, help="shared-pool: count of jobs with 8 ranks and 2 MiB each")
+    add("--archive-directory", type=Path, help="transfer: the archive's parent (default: beside the pool)")
     parser.set_defaults(ranks=256, restart_ranks=216, variables=8, piece_bytes=1_000_000, zero_copy=True, timeout=180)
     return parser
 

@@ -41,6 +41,7 @@ from epochstore.objects import ByteArray, Object, Versioned
 from epochstore.pool import Pool, connect, set_thread_count
 from epochstore.reader import Checkpoint, Coverage, Variable
 from epochstore.run import Run
+from epochstore.transfer import Transfer, verify_archive
 from epochstore.writer import AttributeWriter, CheckpointInfo, CheckpointWriter, PendingCommit, VariableWriter
 
 __version__ = _native.VERSION
@@ -77,6 +78,7 @@ __all__ = [
     "RegionChanged",
     "Run",
     "Snapshot",
+    "Transfer",
     "UnavailableError",
     "ValueChanged",
     "Variable",
@@ -85,4 +87,5 @@ __all__ = [
     "Versioned",
     "connect",
     "set_thread_count",
+    "verify_archive",
 ]

@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+import os
+
+from epochstore import _native
 from epochstore._arguments import build_selector, check_integer, check_step
 from epochstore.container import Container
 from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Checkpoint
+from epochstore.transfer import Part, Transfer, build_options, convert_directory
 from epochstore.writer import CheckpointInfo, CheckpointWriter
 
 
@@ -72,6 +76,60 @@ class Run(Container):
     def unpin_checkpoint(self, step: int | None = None, *, id: int | None = None) -> None:
         """End the exemption of `pin_checkpoint`."""
         self._get_native().set_pinned(build_selector(step, id), False)
+
+    def export_checkpoint(
+        self,
+        directory: str | os.PathLike[str],
+        step: int | None = None,
+        *,
+        id: int | None = None,
+        part: Part | None = None,
+        show_progress: bool = False,
+    ) -> Transfer:
+        """Write a checkpoint to the archive `directory`. A repetition resumes.
+
+        `part=(index, count)` needs `step` or `id`. Parts run in any order, and the last completes the archive.
+        """
+        selector, options = build_selector(step, id), build_options(part, show_progress)
+        return Transfer(*_native.export_checkpoint(self._get_native(), selector, convert_directory(directory), options))
+
+    def import_checkpoint(
+        self,
+        directory: str | os.PathLike[str],
+        *,
+        part: Part | None = None,
+        take_over: bool = False,
+        show_progress: bool = False,
+    ) -> Transfer:
+        """Add the checkpoint in the archive `directory` to this run. A repetition resumes.
+
+        If a job has written to the run, this raises `ConditionFailedError`, unless `take_over` lets it fence that.
+        """
+        options = build_options(part, show_progress, take_over)
+        return Transfer(*_native.import_checkpoint(self._get_native(), convert_directory(directory), options))
+
+    def copy_checkpoint(
+        self,
+        destination: Run,
+        step: int | None = None,
+        *,
+        id: int | None = None,
+        part: Part | None = None,
+        take_over: bool = False,
+        show_progress: bool = False,
+    ) -> Transfer:
+        """Export a checkpoint and import it into `destination`, a run of any pool, without an archive."""
+        if not isinstance(destination, Run):
+            raise InvalidArgumentError(f"{destination=} is not a Run; open one with Pool.container")
+        selector, options = build_selector(step, id), build_options(part, show_progress, take_over)
+        return Transfer(*_native.copy_checkpoint(self._get_native(), selector, destination._get_native(), options))
+
+    def verify_checkpoint(
+        self, step: int | None = None, *, id: int | None = None, part: Part | None = None, show_progress: bool = False
+    ) -> Transfer:
+        """Read every stored byte of a checkpoint. Raise `DataUnreadableError` if any is lost or damaged."""
+        selector, options = build_selector(step, id), build_options(part, show_progress)
+        return Transfer(*_native.verify_checkpoint(self._get_native(), selector, options))
 
     @property
     def compression(self) -> str:

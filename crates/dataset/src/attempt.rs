@@ -4,6 +4,7 @@
 //! refuses everything from earlier jobs, and a commit raises it past the attempt.
 
 mod base;
+mod import;
 mod job_identity;
 mod options;
 
@@ -11,6 +12,7 @@ use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{RunMarker, SnapshotKind};
 
 pub use self::base::CheckpointBase;
+pub(crate) use self::import::{ImportAttempt, ImportRequest};
 pub(crate) use self::job_identity::JobIdentity;
 use self::job_identity::JobKind;
 pub use self::options::BeginOptions;

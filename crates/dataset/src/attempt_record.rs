@@ -15,7 +15,7 @@ use crate::write::WriterTable;
 
 /// Exists among an attempt's values for as long as none of its data has been removed. A rollback changes its epoch.
 /// Its value is the servers' wall time at the beginning. Before disk format 6 it was empty.
-const INTACT_AKEY: &[u8] = b"intact";
+pub(crate) const INTACT_AKEY: &[u8] = b"intact";
 
 /// Exists from the beginning of an attempt until its commit has been cleaned up.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ use crate::record::open_run_object;
 pub(crate) const REFERENCE_BYTES: usize = 16;
 /// A blob is closed at this size, which bounds what the read of one string fetches besides it.
 pub(crate) const BLOB_BYTES_TARGET: Threshold<usize> = define_threshold!(1 << 20, 8..=128);
+/// A blob's akey is this, followed by its id.
+pub(crate) const BLOB_AKEY_PREFIX: &str = "strings/";
 /// Upper bound of the length of one string.
 const STRING_BYTES_MAX: usize = 32 << 20;
 
@@ -50,7 +52,7 @@ impl StringStore {
 
     /// Returns a blob's dkey and akey.
     fn format_key(&self, blob: u64) -> (String, String) {
-        let akey = format!("strings/{blob:016x}");
+        let akey = format!("{BLOB_AKEY_PREFIX}{blob:016x}");
         (self.shared_dkey.as_ref().unwrap_or(&akey).clone(), akey)
     }
 

@@ -47,6 +47,10 @@ impl NativeContainer {
         Self(Run::new_on_static_runtime(container).into())
     }
 
+    pub(crate) fn get_run(&self) -> &Run {
+        &self.0
+    }
+
     pub(crate) fn get_container(&self) -> &Container {
         self.0.get_container()
     }

@@ -17,6 +17,7 @@ mod object;
 mod pool;
 mod reader;
 mod runtime;
+mod transfer;
 mod writer;
 
 #[pyo3::pymodule]
@@ -32,6 +33,7 @@ mod _native {
         pool::NativePool,
         reader::{NativeReader, NativeVariableReader},
         runtime::{NativeTask, fail_exit, finish_commits, set_thread_count},
+        transfer::{copy_checkpoint, export_checkpoint, import_checkpoint, verify_archive, verify_checkpoint},
         writer::{NativeVariableWriter, NativeWriter},
     };
 

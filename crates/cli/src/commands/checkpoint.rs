@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use epochstore_dataset::{CheckpointReader, CheckpointSelector, Run, VariableDefinition, VariableReader};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::checkpoint_diff;
 use super::timeline::print_timeline;
+use super::{checkpoint_diff, checkpoint_transfer};
 use crate::context::Context;
 use crate::output::{format_bytes, format_list, format_unix_time, print_line, print_table};
 
@@ -34,6 +34,8 @@ pub enum Command {
     Coverage(Choice),
     /// Name the variables and attributes in which two checkpoints differ, and fail if any does
     Diff(checkpoint_diff::Arguments),
+    #[command(flatten)]
+    Transfer(checkpoint_transfer::Command),
     /// Exempt a checkpoint from retention
     Pin(Choice),
     /// Subject a checkpoint to retention again
@@ -83,6 +85,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             result
         }
         Command::Diff(arguments) => checkpoint_diff::run_command(context, arguments).await,
+        Command::Transfer(command) => checkpoint_transfer::run_command(context, command).await,
         Command::Pin(choice) | Command::Unpin(choice) => {
             let is_pinned = matches!(command, Command::Pin(_));
             Ok(open_run(&choice.container).await?.set_pinned(choice.get_selector(), is_pinned).await?)

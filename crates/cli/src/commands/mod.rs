@@ -4,6 +4,7 @@ pub mod array;
 pub mod check;
 pub mod checkpoint;
 mod checkpoint_diff;
+mod checkpoint_transfer;
 pub mod cluster;
 pub mod container;
 pub mod credential;

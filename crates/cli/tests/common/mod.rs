@@ -1,6 +1,7 @@
 //! Temporary clusters and seeded data, for every test executable of this crate.
 
 pub mod thresholds;
+pub mod transfer;
 
 use std::path::Path;
 use std::time::{Duration, Instant};

@@ -13,7 +13,7 @@ use super::pieces::{ChunkPiece, Layout};
 use super::{Array, Selection};
 use crate::support::reject_reply;
 use crate::view::View;
-use crate::{Error, Result};
+use crate::{Epoch, Error, ReadPosition, Result};
 
 /// Upper bound of the regions in one query, so that one extent per region is well within the result limit.
 const QUERY_REGION_COUNT_MAX: Threshold<usize> = define_threshold!(16_384, 1..=8);
@@ -113,9 +113,19 @@ impl Array {
 
     /// Returns the written parts of the whole array, in no particular order.
     pub(crate) async fn look_up_all_written(&self, view: &mut View<'_>) -> Result<Vec<Selection>> {
+        let mut written = Vec::new();
+        self.visit_written_in_view(view, |selection| written.push(selection)).await?;
+        Ok(written)
+    }
+
+    /// Calls `visit` with each written box at `epoch`, from metadata alone. They are disjoint, and each is in one chunk.
+    pub async fn visit_written_boxes(&self, epoch: Epoch, visit: impl FnMut(Selection)) -> Result<()> {
+        self.visit_written_in_view(&mut self.open_view(&ReadPosition::Epoch(epoch)).await?, visit).await
+    }
+
+    async fn visit_written_in_view(&self, view: &mut View<'_>, mut visit: impl FnMut(Selection)) -> Result<()> {
         let (object, limit) = (self.get_object(), SIZE_PAGE_CHUNK_COUNT_MAX.get_value() as u32);
         let convert = |region: &ChunkRegion| self.get_definition().convert_to_selection(region.chunk, &region.bounds);
-        let mut written = Vec::new();
         for group in self.get_container().list_array_groups(self.get_record()) {
             let mut before = None;
             loop {
@@ -127,12 +137,12 @@ impl Array {
                     regions.iter().filter_map(|region| convert(region).transpose()).collect::<Result<Vec<_>>>()?;
                 for read in self.look_up_pieces(view, self.cut_selections(&boxes, None)?.0).await? {
                     for part in &read.parts {
-                        written.extend(convert(&part.piece.region)?);
+                        convert(&part.piece.region)?.into_iter().for_each(&mut visit);
                     }
                 }
             }
         }
-        Ok(written)
+        Ok(())
     }
 
     /// Returns one more than the highest index in the first dimension that has written data, or 0.

@@ -19,7 +19,7 @@ pub(super) enum JobKind {
     Import { may_take_over: bool },
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 #[cfg_attr(test, derive(Default))]
 pub(crate) struct JobIdentity {
     random_id: [u8; 8],
@@ -28,7 +28,16 @@ pub(crate) struct JobIdentity {
 }
 
 impl JobIdentity {
-    fn encode_value(self) -> Vec<u8> {
+    /// Returns the identity that all parts of the import of an archive share.
+    pub(super) fn new_import(archive_id: [u8; 8]) -> Self {
+        Self { random_id: archive_id, is_import: true }
+    }
+
+    pub(super) fn is_import(self) -> bool {
+        self.is_import
+    }
+
+    pub(super) fn encode_value(self) -> Vec<u8> {
         [&self.random_id[..], if self.is_import { IMPORT_SUFFIX } else { b"" }].concat()
     }
 
@@ -100,7 +109,7 @@ impl Run {
 }
 
 /// Returns the epoch of the last beginning, unless its job may still be running.
-async fn verify_no_running_job(object: &Object) -> Result<Option<Epoch>> {
+pub(super) async fn verify_no_running_job(object: &Object) -> Result<Option<Epoch>> {
     let Some((identity, epoch)) = load_last_begin(object).await? else { return Ok(None) };
     let records = load_attempt_records(object).await?;
     let is_open = |status| matches!(status, AttemptStatus::Open | AttemptStatus::OpenOverlapping);
@@ -115,7 +124,7 @@ async fn verify_no_running_job(object: &Object) -> Result<Option<Epoch>> {
     )))
 }
 
-async fn load_last_begin(object: &Object) -> Result<Option<(JobIdentity, Epoch)>> {
+pub(super) async fn load_last_begin(object: &Object) -> Result<Option<(JobIdentity, Epoch)>> {
     let stored = object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest).await?.value;
     Ok(stored.map(|stored| (JobIdentity::decode_value(&stored.value), stored.epoch)))
 }

@@ -119,7 +119,7 @@ impl DirectoryReader {
     }
 
     /// Returns the entries of `variable` whose hulls, and those of their pages, `is_match` accepts.
-    pub(super) async fn find_entries(
+    pub(crate) async fn find_entries(
         &self,
         variable: u32,
         is_match: impl Fn(&Hull) -> bool,

@@ -88,9 +88,7 @@ pub(crate) async fn merge_records(
     let (definitions, attributes) = merge_schemas(schemas.into_values())?;
     let (definitions, stream_count) = (Arc::new(definitions), streams.len());
     let map = object.get_container().get_pool().get_session().get_placement().get_map().clone();
-    let copy_count = stream_count / STREAMS_PER_COPY.get_value_for(stream_count / 2);
-    let copy_count =
-        copy_count.min(PROPORTIONAL_COPY_COUNT_MAX + copy_count / 32).clamp(1, map.parameters.group_count.into());
+    let copy_count = count_manifest_copies(stream_count, map.parameters.group_count);
 
     let mut freed = FreedUnits::merge_ranges(flushed.freed.clone());
     let mut may_search = true;
@@ -128,6 +126,11 @@ pub(crate) async fn merge_records(
         }
         freed = free_overwritten_units(object, &manifest, &entries, freed).await?;
     }
+}
+
+pub(crate) fn count_manifest_copies(stream_count: usize, group_count: u16) -> usize {
+    let copy_count = stream_count / STREAMS_PER_COPY.get_value_for(stream_count / 2);
+    copy_count.min(PROPORTIONAL_COPY_COUNT_MAX + copy_count / 32).clamp(1, group_count.into())
 }
 
 /// Returns a manifest that has only variables and schemas, and the stored form of the attributes.

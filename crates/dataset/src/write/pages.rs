@@ -20,7 +20,7 @@ const LISTED_PAGE_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=16);
 const ALIGNED_PAGE_COUNT_MIN: usize = 8;
 
 /// Deals pages to streams in different groups, so that the readers of a large job spread over the pool.
-pub(super) struct PageStreams {
+pub(crate) struct PageStreams {
     stream_count: usize,
     streams: Vec<Vec<u8>>,
     page_count: usize,
@@ -28,7 +28,7 @@ pub(super) struct PageStreams {
 }
 
 impl PageStreams {
-    pub(super) fn new(stream_count: usize) -> Self {
+    pub(crate) fn new(stream_count: usize) -> Self {
         Self { stream_count, streams: Vec::new(), page_count: 0, inline_bytes: 0 }
     }
 
@@ -37,12 +37,12 @@ impl PageStreams {
     }
 
     /// Returns the bytes of each stream.
-    pub(super) fn take_streams(self) -> Vec<Bytes> {
+    pub(crate) fn take_streams(self) -> Vec<Bytes> {
         self.streams.into_iter().map(Bytes::from).collect()
     }
 
     /// Returns [`Manifest::stream_table`](crate::format::Manifest::stream_table).
-    pub(super) fn add_stream_table(&mut self, streams: &[StreamEntry]) -> Result<Vec<(u32, DirectoryPage)>> {
+    pub(crate) fn add_stream_table(&mut self, streams: &[StreamEntry]) -> Result<Vec<(u32, DirectoryPage)>> {
         let entry_count = PAGE_ENTRY_COUNT_MAX.get_value();
         if streams.len() > INLINE_STREAM_COUNT_MAX {
             self.disable_inline_pages();

@@ -90,7 +90,11 @@ pub(super) async fn free_overwritten_units(
 }
 
 /// Returns the stored units that lie within the logical `units` of `stream`.
-async fn find_stored_units(index: &CheckpointIndex, stream: &StreamEntry, units: &Range<u64>) -> Result<Range<u64>> {
+pub(crate) async fn find_stored_units(
+    index: &CheckpointIndex,
+    stream: &StreamEntry,
+    units: &Range<u64>,
+) -> Result<Range<u64>> {
     let location = &stream.location;
     let is_at_end = units.end.saturating_mul(Stream::UNIT_BYTES.get_value() as u64) >= location.length;
     let bounds = [units.start, units.end];

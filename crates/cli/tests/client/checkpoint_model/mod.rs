@@ -22,6 +22,7 @@ use self::selections::count_elements;
 use self::variables::{ElementKey, UNWRITTEN, Variable, generate_variables};
 use self::writing::{Phase, generate_phases, write_phases};
 use crate::common::thresholds::list_seeds;
+use crate::common::transfer::transfer_checkpoints;
 
 /// The ranks of a job share this many connections.
 const CONNECTION_COUNT: usize = 5;
@@ -55,6 +56,7 @@ pub async fn run_job(cluster: &TemporaryCluster, seed: u64, size: JobSize) {
     for step in 0..size.step_count {
         job.run_step(step).await.unwrap_or_else(|error| panic!("job seed {seed}, {size:?}, step {step}: {error:#}"));
     }
+    job.verify_transfer().await.unwrap_or_else(|error| panic!("job seed {seed}, {size:?}, transfer: {error:#}"));
     job.pools[0].delete_container(&format!("job-{seed}")).await.unwrap();
 }
 
@@ -99,6 +101,18 @@ impl Job {
         verify_checkpoint(random, pools, &checkpoint, variables, contents, reader_count).await.context("read")?;
         checkpoint.close().await;
         Ok(())
+    }
+
+    /// Compares a copy of the latest checkpoint with the model.
+    async fn verify_transfer(&mut self) -> Result<()> {
+        let Self { random, rank_count, pools, run, variables, latest_contents } = self;
+        let latest = run.list_checkpoints().await?.into_iter().rfind(|info| info.snapshot.is_some());
+        let (latest, contents) = latest.zip(latest_contents.as_ref()).expect("the first commit is never refused");
+        let destination = transfer_checkpoints(run, &[latest.id]).await?;
+        let checkpoint = destination.open_checkpoint(CheckpointSelector::Latest).await?;
+        verify_checkpoint(random, pools, &checkpoint, variables, contents, *rank_count).await.context("read")?;
+        checkpoint.close().await;
+        Ok(pools[0].delete_container(destination.get_container().get_name()).await?)
     }
 }
 

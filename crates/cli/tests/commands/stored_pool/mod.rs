@@ -2,6 +2,7 @@
 
 mod format_3;
 mod format_4;
+mod transfer;
 mod upgrade;
 
 use std::net::{Ipv4Addr, TcpListener};
@@ -237,6 +238,12 @@ async fn verify_fixture(version: u16) {
             format_4::verify_truncated_file(&pool, "in-logs").await;
             format_4::verify_checkpoints(&pool.open_container("patched").await.unwrap()).await;
             format_4::verify_substituted_array(&pool).await;
+        }
+    }
+    let pool = Pool::connect(directory.path().join("pool.toml")).await.unwrap();
+    for (name, first_version) in [("storm", 1), ("streamed", 3), ("patched", 4)] {
+        if version >= first_version {
+            transfer::verify_transfers(pool.open_container(name).await.unwrap()).await;
         }
     }
     shell.put_bytes("storm/new", b"still writable");

@@ -1,0 +1,251 @@
+//! Moves a checkpoint between runs and archives, as it is stored. `docs/use/archives.md` has the rules.
+//!
+//! | module | job |
+//! |---|---|
+//! | `contents` | the records of a checkpoint |
+//! | `source` | plans and loads them from a run |
+//! | `manifest` | the source's streams and manifest, with a placement that suits any pool |
+//! | `arrays` | the written boxes of arrays |
+//! | `destination` | stores records in an import's attempt |
+//!
+//! An export writes the source's records to files, an import gives those to the destination, and a copy skips the files.
+
+mod arrays;
+mod contents;
+mod destination;
+mod manifest;
+mod source;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use epochstore_archive::{Archive, ArchiveId, Part, Pipeline, Progress, RecordStream};
+use epochstore_client::{Container, Error, Result};
+
+use self::contents::{ARCHIVE_KIND, Description, RecordKey};
+use self::destination::Destination;
+use self::source::Source;
+use crate::attempt::{ImportAttempt, ImportRequest};
+use crate::names::AttemptId;
+use crate::{CheckpointSelector, Run};
+
+/// What all transfers share.
+#[derive(Clone)]
+pub struct TransferOptions {
+    /// This process's share of the work.
+    pub part: Part,
+    /// Lets an import or a copy fence the job that last wrote to its destination.
+    pub may_take_over: bool,
+    /// Counts the bytes of this process.
+    pub progress: Arc<Progress>,
+}
+
+/// The state of a transfer after one part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransferOutcome {
+    /// The checkpoint's step.
+    pub step: i64,
+    /// The id of the checkpoint: in the destination of an import or a copy, and otherwise in the source.
+    pub id: u64,
+    /// The count of data files, which are also the units of work of a copy.
+    pub file_count: u32,
+    /// The count of those that other parts have yet to transfer. With 0, the transfer is complete.
+    pub missing_file_count: u32,
+}
+
+impl Default for TransferOptions {
+    fn default() -> Self {
+        Self { part: Part::WHOLE, may_take_over: false, progress: Arc::default() }
+    }
+}
+
+impl TransferOptions {
+    /// Transfers `files`, whose sizes `count_bytes` returns.
+    async fn transfer_files<F: Future<Output = epochstore_protocol::Result<()>>>(
+        &self,
+        files: Vec<u32>,
+        count_bytes: impl Fn(u32) -> u64,
+        transfer_file: impl Fn(u32, &Pipeline) -> F,
+    ) -> Result<()> {
+        self.progress.add_total_bytes(files.iter().copied().map(count_bytes).sum());
+        let pipeline = Pipeline::new(self.progress.clone());
+        Ok(pipeline.transfer_files(files, |file| transfer_file(file, &pipeline)).await?)
+    }
+}
+
+impl Run {
+    /// Writes one part of a checkpoint to the archive in `directory`. It skips the files that exist.
+    pub async fn export_checkpoint(
+        &self,
+        selector: CheckpointSelector,
+        directory: &Path,
+        options: &TransferOptions,
+    ) -> Result<TransferOutcome> {
+        self.use_source(selector, options.part, async |source| {
+            let archive = Archive::create(directory, source.build_header()).await?;
+            let export = async {
+                let write_file = |file, pipeline: &_| archive.write_file(file, source.plan.load_file(file, pipeline));
+                let files = archive.prepare_part(options.part).await?;
+                options.transfer_files(files, |file| source.plan.count_file_bytes(file), write_file).await?;
+                Ok(source.build_outcome(archive.complete().await?))
+            };
+            source.retain_until_complete(archive.get_instance_id(), export).await
+        })
+        .await
+    }
+
+    /// Stores one part of the archive in `directory` in this run. The part that finds all others finished commits.
+    ///
+    /// Like [`Self::begin_import`], it fails with [`Error::ConditionFailed`] if it would fence another job.
+    pub async fn import_checkpoint(&self, directory: &Path, options: &TransferOptions) -> Result<TransferOutcome> {
+        let (archive, description) = open_archive(directory).await?;
+        let header = archive.get_header();
+        // A takeover must not precede a refusal that needs no reading.
+        archive.check_files(options.part.select_files(header.file_count).collect()).await?;
+        let import = Import::begin(self.get_container(), (header.id, header.file_count), &description, options).await?;
+        import.run_part(|file| archive.get_file_bytes(file), |file, pipeline| archive.read_file(file, pipeline)).await
+    }
+
+    /// Like [`Self::export_checkpoint`] and then [`Self::import_checkpoint`] of `destination`, without an archive.
+    pub async fn copy_checkpoint(
+        &self,
+        selector: CheckpointSelector,
+        destination: &Run,
+        options: &TransferOptions,
+    ) -> Result<TransferOutcome> {
+        self.use_source(selector, options.part, async |source| {
+            let (plan, container) = (&source.plan, destination.get_container());
+            let import =
+                Import::begin(container, (source.id, plan.get_file_count()), &source.description, options).await?;
+            let copy =
+                import.run_part(|file| plan.count_file_bytes(file), |file, pipeline| plan.load_file(file, pipeline));
+            source.retain_until_complete(import.attempt.get_id().serial, copy).await
+        })
+        .await
+    }
+
+    /// Reads one part of a checkpoint's stored bytes, and checks them against their writers' checksums.
+    pub async fn verify_checkpoint(
+        &self,
+        selector: CheckpointSelector,
+        options: &TransferOptions,
+    ) -> Result<TransferOutcome> {
+        self.use_source(selector, options.part, async |source| {
+            let (plan, files) = (&source.plan, options.part.select_files(source.plan.get_file_count()));
+            let verify_file = |file, pipeline: &_| plan.load_file(file, pipeline).consume_records(|_| async { Ok(()) });
+            options.transfer_files(files.collect(), |file| plan.count_file_bytes(file), verify_file).await?;
+            Ok(source.build_outcome(0))
+        })
+        .await
+    }
+
+    async fn use_source(
+        &self,
+        selector: CheckpointSelector,
+        part: Part,
+        transfer: impl AsyncFnOnce(&Source) -> Result<TransferOutcome>,
+    ) -> Result<TransferOutcome> {
+        self.check_background_commits()?;
+        if part != Part::WHOLE && selector == CheckpointSelector::Latest {
+            return Err(Error::InvalidArgument(format!(
+                "part {part} needs a step or an id (--step or --id), because the latest checkpoint can differ between parts"
+            )));
+        }
+        // An open through this handle would move its job's position.
+        let checkpoint = Self::new_on_static_runtime(self.get_container().clone()).open_checkpoint(selector).await?;
+        let result = match Box::pin(Source::load(&checkpoint)).await {
+            Ok(source) => transfer(&source).await,
+            Err(error) => Err(error),
+        };
+        checkpoint.close().await;
+        result
+    }
+}
+
+/// Reads one part of the archive of a checkpoint in `directory`, and checks every byte. It needs no pool.
+pub async fn verify_archive(directory: &Path, options: &TransferOptions) -> Result<TransferOutcome> {
+    let (archive, description) = open_archive(directory).await?;
+    let file_count = archive.get_header().file_count;
+    let verify_file = |file, pipeline: &_| {
+        archive
+            .read_file(file, pipeline)
+            .consume_records(|record| async move { Ok(RecordKey::decode(&record).map(drop)?) })
+    };
+    let files = options.part.select_files(file_count).collect();
+    options.transfer_files(files, |file| archive.get_file_bytes(file), verify_file).await?;
+    Ok(TransferOutcome { step: description.step, id: description.source_id, file_count, missing_file_count: 0 })
+}
+
+async fn open_archive(directory: &Path) -> Result<(Archive, Description)> {
+    let archive = Archive::open(directory, ARCHIVE_KIND).await?;
+    let description = Description::decode(&archive.get_header().description)?;
+    Ok((archive, description))
+}
+
+/// One part of an import or of a copy.
+struct Import<'a> {
+    attempt: ImportAttempt,
+    file_count: u32,
+    description: &'a Description,
+    options: &'a TransferOptions,
+}
+
+impl<'a> Import<'a> {
+    async fn begin(
+        container: &Container,
+        (archive, file_count): (ArchiveId, u32),
+        description: &'a Description,
+        options: &'a TransferOptions,
+    ) -> Result<Self> {
+        let &Description { step, begin_time, is_pinned, .. } = description;
+        let (may_take_over, has_parts) = (options.may_take_over, options.part != Part::WHOLE);
+        let request = ImportRequest { archive, file_count, step, begin_time, is_pinned, may_take_over, has_parts };
+        Ok(Self { attempt: Box::pin(ImportAttempt::join(container, request)).await?, file_count, description, options })
+    }
+
+    async fn run_part(
+        &self,
+        count_bytes: impl Fn(u32) -> u64,
+        open_file: impl Fn(u32, &Pipeline) -> RecordStream,
+    ) -> Result<TransferOutcome> {
+        let result = self.store_files(count_bytes, open_file).await;
+        let missing_file_count = match result {
+            // A process with the same files may have stored them first, and started the commit.
+            Ok(()) | Err(Error::Fenced { .. }) => self.attempt.list_missing_files().await?.len() as u32,
+            Err(error) => return Err(error),
+        };
+        if missing_file_count == 0 {
+            Box::pin(self.attempt.commit()).await?;
+        } else {
+            Box::pin(self.attempt.verify_not_ended()).await.and(result)?;
+        }
+        let AttemptId { serial: id, step } = self.attempt.get_id();
+        Ok(TransferOutcome { step, id, file_count: self.file_count, missing_file_count })
+    }
+
+    async fn store_files(
+        &self,
+        count_bytes: impl Fn(u32) -> u64,
+        open_file: impl Fn(u32, &Pipeline) -> RecordStream,
+    ) -> Result<()> {
+        let (own_files, mut files) =
+            (self.options.part.select_files(self.file_count), self.attempt.list_missing_files().await?);
+        files.retain(|file| own_files.contains(file));
+        if files.is_empty() {
+            return Ok(());
+        }
+        let destination = &Arc::new(Destination::open(&self.attempt, self.description).await?);
+        let store_file = |file, pipeline: &_| {
+            let records = open_file(file, pipeline);
+            async move {
+                let store_record = |record| {
+                    let destination = destination.clone();
+                    async move { Ok(destination.store_record(record).await?) }
+                };
+                records.consume_records(store_record).await?;
+                Ok(self.attempt.record_file(file).await?)
+            }
+        };
+        self.options.transfer_files(files, count_bytes, store_file).await
+    }
+}
