@@ -34,13 +34,13 @@ Decoding on another thread would remove only the witness's share, and was not bu
 
 ## Two failures
 
-With only two survivors the group copied its index while it did not serve: a write with 6 million extents exceeded a timeout of 1.5 s
+With only two survivors the group copies its index while it does not serve: a write with 6 million extents exceeds a timeout of 1.5 s
 (`double_failover_copies_index`). Linking those two, with two witnesses, took 0.4 s, and was withdrawn. The wrong guess was that it adds no exposure,
 because the state is on two servers during a copy too. But until a copy is recorded, the failed servers' logs are still the group's. After a link
 they are superseded, and acknowledged writes depend on two disks until the backfill. A power loss that reaches two replicas first, and from which
 the other two never return, then lost the group's whole index. A test in `links.rs` now has that sequence.
 
-A write that is acknowledged before any copy can only be safe if the failed replicas' logs stay usable. That took three things.
+A write that is acknowledged before any copy can only be safe if the failed replicas' logs stay usable. Commit eb87fb12 did that in three parts, and was withdrawn too.
 
 | problem | solution | rejected |
 |---|---|---|
@@ -48,11 +48,13 @@ A write that is acknowledged before any copy can only be safe if the failed repl
 | They may have records beyond the link, which the new log has replaced. | Then the old leader is among them, and its images have only committed state. It replays its stored log up to the link. | Backups that apply only committed records, which changes every use of their state. |
 | A returning one would remove its log. | An odd attempt number marks the configuration, so the pool service's answer has that flag. A second link ends it. | A new field in all stored configurations. A release message, which a host can miss. |
 
-The write now takes 0.3 s. The backfills still stall their hosts afterwards, as after one failure. A former leader that has not restarted cannot undo its last
-records, so a group that loses both survivors can need its restart, and says so.
+The write took 0.3 s. A seeded test of power losses passed 500 seeds, and so did scenario seeds 50,000 to 50,599, of which none needed the old logs.
+On real processes, six trials with power losses, empty and old disks, a change of weights and an accepted loss lost nothing.
 
-A seeded test crashes two replicas with records in flight, writes, and then cuts the power at a random time, with two servers lost. Its 500 seeds pass, and reach the replay. It fails if a returning replica removes its log, if the replay is not cut at the link, or if the witnesses start at the link.
-Scenario seeds 50,000 to 50,599 pass, with 85 links of two survivors, but none of them needs an origin. The model checks have no second witness.
+But a former leader can undo its last records only from its stored log, at a restart. The wrong guess was that this is rare. A paused leader finds the client's
+request in its socket when it resumes, and logs it on itself and on a backup that was paused too. If both survivors then fail before the backfill, no old log is usable, and
+the group waits for an operator. `survivors_fail_after_double_pause` failed five of five runs with the link, and none of five with the copy. The power-loss tests restart every
+server, so they could not show it. Another design must let a running replica drop the records beyond the link.
 
 ## Measurements
 
@@ -96,6 +98,6 @@ before the witness had continued it, and so refused a complete log. A directed t
 ## Not solved
 
 A leader that returns has no replica, so its groups fetch and install images while they do not serve. A paused server that is
-readmitted during a checkpoint therefore still costs a time that grows with the index. So does the loss of a
+readmitted during a checkpoint therefore still costs a time that grows with the index. So does the loss of two replicas, or of a
 survivor before the backfill. The first needs the old leader to serve until the returning one is backfilled, and the map alone
 names the leader.

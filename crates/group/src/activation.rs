@@ -8,7 +8,7 @@
 //! A wrong guess of the predecessor fails in step 4 and harms nothing. A surviving replica therefore starts from the
 //! configuration that it knows, adopts its own log, and serves after one round trip and one swap.
 //!
-//! With a large index and enough survivors, steps 1 to 3 copy no state; see [`linking`].
+//! With a large index and three survivors, steps 1 to 3 copy no state; see [`linking`].
 
 mod linking;
 
@@ -21,10 +21,9 @@ use epochstore_protocol::{
 };
 
 use self::linking::Comparison;
-pub(crate) use self::linking::needs_two_witnesses;
 use crate::adoption::{Adoption, LogEnd, NewestSnapshot, Sources};
 use crate::context::Context;
-use crate::entry::{LogPosition, Origin};
+use crate::entry::LogPosition;
 use crate::message::PeerMessage;
 use crate::replica::Replica;
 use crate::state::GroupState;
@@ -51,12 +50,8 @@ pub(crate) struct Activation {
     pub configuration: GroupConfiguration,
     /// `None` until the pool service has answered. The group then starts another attempt.
     pub predecessor: Option<GroupConfiguration>,
-    /// The backups that get no state before the group serves.
-    pub witnesses: Vec<ServerInstance>,
-    /// Whether this provisional attempt cannot link its survivors. The group then starts one that installs images.
-    pub has_failed_link: bool,
-    /// The count of fetches from an origin so far. Each asks its next replica.
-    origin_fetch_count: usize,
+    /// The backup that gets no state before the group serves.
+    pub witness: Option<ServerInstance>,
     /// That of the last [`Sources`].
     required_epoch: Epoch,
     /// That of the last [`Sources`].
@@ -78,8 +73,6 @@ enum Step {
     /// `earlier` is the state from the source before this one, and `later_sources` follow it.
     Fetch {
         source: ServerInstance,
-        /// Present if `source` is one of its replicas.
-        origin: Option<Origin>,
         earlier: Option<Box<GroupState>>,
         later_sources: VecDeque<ServerInstance>,
         buffer: ImageBuffer,
@@ -109,9 +102,7 @@ impl Activation {
             group,
             configuration,
             predecessor,
-            witnesses: Vec::new(),
-            has_failed_link: false,
-            origin_fetch_count: 0,
+            witness: None,
             required_epoch: Epoch::ZERO,
             is_loss_accepted: false,
             has_restarted_sources: false,
@@ -173,10 +164,6 @@ impl Activation {
                 adoption.describe_requirement(),
             ),
             (Step::Seal(_), None) | (Step::Record, _) => "waiting for the pool service".to_owned(),
-            (Step::Fetch { origin: Some(Origin { servers: old_servers, .. }), .. }, _) => format!(
-                "two more of its index replicas have failed before the first two were replaced; start or restart servers [{}]",
-                format_servers(*old_servers)
-            ),
             (Step::Fetch { .. }, _) => format!("copying its index from server {servers}"),
             (Step::Compare(_) | Step::Install { .. }, _) => {
                 format!("waiting for servers [{servers}] to store its index")
@@ -230,12 +217,8 @@ impl Activation {
                 }
             }
             Step::Compare(comparison) => self.send_comparison(comparison, context),
-            Step::Fetch { source, origin, buffer, .. } => {
-                let (configuration, offset) = (predecessor, buffer.get_received_bytes());
-                let message = match *origin {
-                    Some(origin) => PeerMessage::FetchOrigin { configuration, origin, offset },
-                    None => PeerMessage::Fetch { configuration, offset },
-                };
+            Step::Fetch { source, buffer, .. } => {
+                let message = PeerMessage::Fetch { configuration: predecessor, offset: buffer.get_received_bytes() };
                 context.send_message(source.server, self.group, &message);
             }
             Step::Install { image, links, pending } => {
@@ -269,7 +252,7 @@ impl Activation {
         if let Some(comparison) = self.plan_comparison(replicas, context) {
             return self.enter_step(Step::Compare(comparison), context);
         }
-        let mut adoption = Adoption::new(self.group, self.refused_end, self.origin_fetch_count);
+        let mut adoption = Adoption::new(self.group, self.refused_end);
         let own_end = find_log(replicas, self.get_predecessor_id()).map(|replica| replica.get_log_end());
         adoption.add_answer(context.options.instance, own_end);
         self.step = Step::Seal(adoption);
@@ -333,7 +316,7 @@ impl Activation {
 
     fn try_adoption(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
         let (Step::Seal(adoption), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
-        let Some(Sources { replicas: mut sources, origin, required_epoch, is_loss_accepted }) =
+        let Some(Sources { replicas: sources, required_epoch, is_loss_accepted }) =
             adoption.choose_sources(predecessor, context)
         else {
             return;
@@ -348,21 +331,12 @@ impl Activation {
             return self.begin_install(state, replicas, context);
         }
         (self.required_epoch, self.is_loss_accepted) = (required_epoch, is_loss_accepted);
-        self.has_restarted_sources = origin.is_some() || !predecessor.replicas.contains(&sources[0]);
+        self.has_restarted_sources = !predecessor.replicas.contains(&sources[0]);
         if self.has_restarted_sources {
             context.count_rare_event("log of a restarted replica adopted");
         }
         if sources.len() > 1 {
             context.count_rare_event("adopted log continued by a witness");
-        }
-        if origin.is_some()
-            && let Some(source) = sources.pop_front()
-        {
-            context.count_rare_event("state requested from an origin");
-            self.origin_fetch_count += 1;
-            let (earlier, later_sources, buffer) = (None, sources, ImageBuffer::default());
-            return self
-                .enter_step(Step::Fetch { source, origin, earlier, later_sources, buffer, retry_count: 0 }, context);
         }
         if let Err(error) = self.collect_logs(None, sources, replicas, context) {
             tracing::error!(group = %self.group, %error, "cannot adopt this server's log");
@@ -382,7 +356,7 @@ impl Activation {
             let Some(own_log) = own_log else {
                 let (earlier, buffer) = (state.map(Box::new), ImageBuffer::default());
                 self.enter_step(
-                    Step::Fetch { source, origin: None, earlier, later_sources: sources, buffer, retry_count: 0 },
+                    Step::Fetch { source, earlier, later_sources: sources, buffer, retry_count: 0 },
                     context,
                 );
                 return Ok(());
@@ -414,9 +388,7 @@ impl Activation {
         context: &mut Context,
     ) -> Result<()> {
         let key = ReplicaKey { group: self.group, configuration: self.get_predecessor_id() };
-        let Step::Fetch { source, earlier, later_sources, buffer, retry_count, .. } = &mut self.step else {
-            return Ok(());
-        };
+        let Step::Fetch { source, earlier, later_sources, buffer, retry_count } = &mut self.step else { return Ok(()) };
         // One instance has one sealed log, so its image has every committed record of the log that it reported.
         if sender != *source || configuration != key.configuration {
             return Ok(());

@@ -8,8 +8,6 @@
 //! A witness counts as a log, but has no state to adopt. If it is the longest, it continues the longest of the others.
 //! Its last epoch is known only after that, so the snapshot is then compared with the result.
 //!
-//! If only the two witnesses of a provisional configuration have logs, a replica of its predecessor supplies the state.
-//!
 //! After an accepted loss, one log suffices if every other replica is declared lost, or has no log in the process that ran at
 //! the acceptance. Without any state, the group then starts empty, and refuses the containers that existed.
 
@@ -22,7 +20,7 @@ use epochstore_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::entry::{LogPosition, Origin};
+use crate::entry::LogPosition;
 
 /// The end of a sealed replica's log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,7 +29,6 @@ pub(crate) struct LogEnd {
     /// Zero for a witness.
     pub last_epoch: Epoch,
     pub is_witness: bool,
-    pub origin: Option<Origin>,
 }
 
 /// The recorded snapshot with the highest epoch. The default, at epoch zero, stands for none.
@@ -56,8 +53,6 @@ impl NewestSnapshot {
 pub(crate) struct Sources {
     /// One with a state, and then perhaps a witness. Empty if every state is lost.
     pub replicas: VecDeque<ServerInstance>,
-    /// Present if the first of `replicas` is one of its replicas.
-    pub origin: Option<Origin>,
     /// The resulting state is old, and must be refused, if its last epoch is below this.
     pub required_epoch: Epoch,
     /// Whether the logs may lack committed records, with the operator's consent.
@@ -84,13 +79,11 @@ pub(crate) struct Adoption {
     candidate_epoch: Option<Epoch>,
     /// The position and last epoch of a state that a witness continued, and that was refused.
     refused_end: Option<(LogPosition, Epoch)>,
-    /// The count of fetches from an origin that have given no state.
-    origin_fetch_count: usize,
 }
 
 impl Adoption {
-    pub fn new(group: GroupId, refused_end: Option<(LogPosition, Epoch)>, origin_fetch_count: usize) -> Self {
-        Self { group, refused_end, origin_fetch_count, ..Self::default() }
+    pub fn new(group: GroupId, refused_end: Option<(LogPosition, Epoch)>) -> Self {
+        Self { group, refused_end, ..Self::default() }
     }
 
     pub fn add_answer(&mut self, sender: ServerInstance, end: Option<LogEnd>) {
@@ -123,7 +116,6 @@ impl Adoption {
         if let Some((survivor, _)) = iter_states().find(|(instance, _)| predecessor.replicas.contains(instance)) {
             return Some(Sources {
                 replicas: [*survivor].into(),
-                origin: None,
                 required_epoch: Epoch::ZERO,
                 is_loss_accepted: false,
             });
@@ -134,11 +126,7 @@ impl Adoption {
         if predecessor.replicas.iter().any(is_awaited) {
             return None;
         }
-        let own_instance = context.options.instance;
-        let longest_state = iter_states().max_by_key(|(instance, end)| (end.position, *instance == own_instance));
-        let origin = logs.iter().find_map(|(_, end)| end.origin).filter(|_| longest_state.is_none());
-        let state_source = longest_state.copied().or_else(|| self.choose_origin_replica(origin?, context));
-        if logs.len() < 2 || state_source.is_none() {
+        if logs.len() < 2 || iter_states().next().is_none() {
             let is_accounted_for = |replica: &ServerInstance| {
                 let Some(loss) = &self.accepted_loss else { return false };
                 let answer = self.answers.get(&replica.server);
@@ -150,16 +138,17 @@ impl Adoption {
                 return None;
             }
         }
-        let Some((longest, end)) = state_source else {
+        if iter_states().next().is_none() {
             if self.newest_snapshot.is_none() {
                 self.candidate_epoch = Some(Epoch::ZERO);
                 context.pool.request_newest_snapshot();
             }
             let required_epoch = self.newest_snapshot.as_ref()?.epoch;
-            return Some(Sources { replicas: VecDeque::new(), origin: None, required_epoch, is_loss_accepted: true });
-        };
-        let longest_log = logs.iter().max_by_key(|(_, other)| other.position);
-        let longer_witness = longest_log.filter(|(_, other)| origin.is_some() || other.position > end.position);
+            return Some(Sources { replicas: VecDeque::new(), required_epoch, is_loss_accepted: true });
+        }
+        let own_instance = context.options.instance;
+        let &(longest, end) = iter_states().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
+        let longer_witness = logs.iter().find(|(_, other)| other.position > end.position);
         let replicas = [longest].into_iter().chain(longer_witness.map(|(witness, _)| *witness)).collect();
         let position = longer_witness.map_or(end.position, |(_, witness_end)| witness_end.position);
         if self.reported_position.is_none() {
@@ -173,7 +162,7 @@ impl Adoption {
         // With every log present there is nothing to wait for, so an ordinary restart does not fetch the snapshots.
         // After an accepted loss, all logs may lack the writes of a snapshot.
         if !is_loss_accepted && logs.len() == predecessor.replicas.len() {
-            return Some(Sources { replicas, origin, required_epoch: Epoch::ZERO, is_loss_accepted });
+            return Some(Sources { replicas, required_epoch: Epoch::ZERO, is_loss_accepted });
         }
         let last_epoch = longer_witness.map_or(Some(end.last_epoch), |(_, witness_end)| {
             self.refused_end.filter(|(position, _)| *position == witness_end.position).map(|(_, epoch)| epoch)
@@ -185,21 +174,9 @@ impl Adoption {
         let required_epoch = self.newest_snapshot.as_ref()?.epoch;
         last_epoch.is_none_or(|epoch| required_epoch <= epoch).then_some(Sources {
             replicas,
-            origin,
             required_epoch,
             is_loss_accepted,
         })
-    }
-
-    /// Returns the next reachable replica of `origin`, and the least that its log has. Once a loss is accepted, each is asked twice.
-    fn choose_origin_replica(&self, origin: Origin, context: &Context) -> Option<(ServerInstance, LogEnd)> {
-        let replicas =
-            Vec::from_iter(origin.servers.iter().filter_map(|&server| context.get_reachable_instance(server)));
-        if self.accepted_loss.is_some() && self.origin_fetch_count >= 2 * replicas.len() {
-            return None;
-        }
-        let end = LogEnd { position: origin.start, last_epoch: Epoch::ZERO, is_witness: false, origin: None };
-        Some((replicas[self.origin_fetch_count.checked_rem(replicas.len())?], end))
     }
 
     /// Asks again while adoption depends on the answer, because the operator can accept the loss.

@@ -8,8 +8,8 @@
 
 use epochstore_index::{ArchiveStep, IndexUpdate, RetentionStep};
 use epochstore_protocol::{
-    CatalogVersion, CommitId, ConfigurationId, ContainerId, Epoch, Error, Generation, GroupConfiguration, GroupId,
-    INDEX_REPLICA_COUNT, Result, ServerId, ServerInstance,
+    CatalogVersion, CommitId, ContainerId, Epoch, Error, Generation, GroupConfiguration, GroupId, Result,
+    ServerInstance,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,18 +25,6 @@ impl LogPosition {
     pub fn get_next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
-}
-
-/// The logs of a provisional configuration's predecessor, which its witnesses can continue.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Origin {
-    pub configuration: ConfigurationId,
-    /// Its leader, then its backups.
-    pub servers: [ServerId; INDEX_REPLICA_COUNT],
-    /// A committed position, which each of its logs has reached. The witnesses have all later records.
-    pub start: LogPosition,
-    /// The position of the link. Its records beyond that were never committed, and others have replaced them.
-    pub end: LogPosition,
 }
 
 /// The fields that all parts of a commit share.
@@ -118,8 +106,6 @@ pub(crate) enum Entry {
     Resolve { id: CommitId, coordinator: GroupId, decision: Option<Epoch> },
     /// Raises the expiry fence of stripes and copies, but not that of commit ids.
     ExpireCopies(Generation),
-    /// In a marker of a witness: where the state before its records is if both linked replicas are lost.
-    Origin(Origin),
 }
 
 impl Entry {

@@ -10,16 +10,14 @@ use epochstore_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::adoption::LogEnd;
-use crate::entry::{CommitHeader, LogPosition, Origin};
+use crate::entry::{CommitHeader, LogPosition};
 use crate::transfer::ImageChunk;
 
 /// A message between the hosts of one group, or, for `Transaction`, between the leaders of two groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     /// Leader to backup. A log record follows this header. Answered by `Acknowledge` once it is durable.
-    ///
-    /// At most `uncommitted_count` records before it are uncommitted, unless that is 255.
-    Append { configuration: ConfigurationId, uncommitted_count: u8 },
+    Append(ConfigurationId),
     /// Leader to backup. Answered by `Acknowledge` at once, so that a slow disk is not mistaken for a lost message.
     Probe { configuration: ConfigurationId, round: u64 },
     /// Backup to leader, only while the configuration is open on that backup.
@@ -53,9 +51,6 @@ pub(crate) enum PeerMessage {
     Backfill { configuration: ConfigurationId, chunk: ImageChunk },
     /// The progress of a backfill.
     BackfillReply { configuration: ConfigurationId, received_bytes: u64 },
-    /// New leader to a replica of the predecessor of the provisional `configuration`. Answered by `FetchReply` if its log has
-    /// a state between the ends of `origin`.
-    FetchOrigin { configuration: ConfigurationId, origin: Origin, offset: u64 },
 }
 
 impl PeerMessage {
@@ -179,7 +174,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [44477555, 1688349099, 99448357];
+        let expected = [2495294450, 1688349099, 2812203287];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (6, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 
@@ -187,7 +182,7 @@ mod tests {
     fn log_entries_keep_their_encoding_within_a_disk_format_version() {
         assert_eq!(
             (DISK_FORMAT_VERSION, compute_encoding_digest::<Entry>()),
-            (6, 99448357),
+            (6, 2812203287),
             "the encoding of a log entry has changed: raise DISK_FORMAT_VERSION unless it is unreleased, and add a fixture"
         );
     }

@@ -4,7 +4,6 @@
 //! its state is used only by a failover, which adopts a replica's whole log. The leader applies committed records only.
 
 mod link;
-mod origin;
 mod stored_size;
 mod witness;
 
@@ -41,10 +40,6 @@ pub(crate) struct Replica {
     pub state: GroupState,
     /// `None` until the first image is durable.
     pub durable_position: Option<LogPosition>,
-    /// Every replica of the configuration has the log up to here durably. A serving leader does not update it.
-    pub committed_position: LogPosition,
-    /// What the disk had at this process's start, if that may end with records that a link has replaced.
-    pub stored_log: Option<RecoveredReplica>,
     stored_size: StoredSize,
     reordered_records: BTreeMap<LogPosition, Bytes>,
     probe_round: u64,
@@ -67,8 +62,6 @@ impl Replica {
         Self {
             stored_id: configuration.id,
             configuration,
-            committed_position: state.position,
-            stored_log: None,
             state,
             durable_position: None,
             stored_size: StoredSize::default(),
@@ -105,7 +98,6 @@ impl Replica {
             return Err(Error::Malformed(format!("the image of {:?} was stored as {key:?}", replica.get_key())));
         }
         (replica.stored_id, replica.durable_position) = (key.configuration, Some(replica.state.position));
-        replica.stored_log = Some(recovered.clone());
         Ok(replica)
     }
 
@@ -122,17 +114,7 @@ impl Replica {
     }
 
     pub fn get_log_end(&self) -> LogEnd {
-        LogEnd {
-            position: self.state.position,
-            last_epoch: self.state.last_epoch,
-            is_witness: self.is_witness(),
-            origin: self.witness.as_ref().and_then(|witness| witness.origin),
-        }
-    }
-
-    /// Returns whether the log has had no record since its link.
-    pub fn has_predecessor(&self) -> bool {
-        self.predecessor.is_some()
+        LogEnd { position: self.state.position, last_epoch: self.state.last_epoch, is_witness: self.is_witness() }
     }
 
     /// Encodes the state, with the records that a leader has written but not yet applied.
@@ -203,9 +185,6 @@ impl Replica {
             Entry::Link(configuration) if !self.is_witness() => self.set_linked_configuration(configuration),
             Entry::Backfill(chunk) if self.is_witness() => _ = self.add_image_chunk(&chunk, options)?,
             Entry::OmitState => self.witness = Some(Witness::new(position)),
-            Entry::Origin(origin) if self.is_witness() => {
-                self.witness.iter_mut().for_each(|witness| witness.origin = Some(origin))
-            }
             _ => return Err(Error::Malformed(format!("a log record repeats {position:?}, but is no valid marker"))),
         }
         Ok(())
@@ -242,12 +221,8 @@ impl Replica {
     }
 
     /// After an error the replica must be discarded.
-    pub fn handle_append(&mut self, record: Bytes, uncommitted_count: u8, context: &mut Context) -> Result<()> {
+    pub fn handle_append(&mut self, record: Bytes, context: &mut Context) -> Result<()> {
         let (position, _) = split_record(&record)?;
-        if uncommitted_count < u8::MAX {
-            let committed_position = LogPosition(position.0.saturating_sub(u64::from(uncommitted_count) + 1));
-            self.committed_position = self.committed_position.max(committed_position);
-        }
         if position > self.state.position.get_next() {
             let extra_count = (self.reordered_records.len() + 1).saturating_sub(PIPELINE_DEPTH_MAX.get_value());
             if !EXTRA_REORDERED_COUNT_MAX.is_exceeded_by(extra_count) {

@@ -18,16 +18,8 @@ pub const LOG_ENTRY_BYTES_MAX: usize = 16 << 20;
 pub struct ConfigurationId {
     /// The map under which the leader started the attempt.
     pub map_version: MapVersion,
-    /// Ascending within that leader instance. An odd one is [provisional](Self::is_provisional).
+    /// Ascending within that leader instance.
     pub attempt: u32,
-}
-
-impl ConfigurationId {
-    /// Returns whether the configuration may have its state on only two replicas. The logs of its predecessor are then kept.
-    /// The id has this flag so that every host which learns of the configuration learns of it too.
-    pub fn is_provisional(self) -> bool {
-        self.attempt % 2 == 1
-    }
 }
 
 /// The replicas that hold a group's log. The default, with no replicas, is a group that has never served.

@@ -88,7 +88,6 @@ const EXPECTED_EVENTS: &[&str] = &[
     "stripe rewritten narrower",
     "survivors linked",
     "too few survivors to link",
-    "two survivors linked",
     "witness backfilled",
 ];
 

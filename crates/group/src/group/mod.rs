@@ -17,7 +17,7 @@ use epochstore_protocol::{
 
 use self::requests::HeldInput;
 use crate::Action;
-use crate::activation::{Activation, ReplicaSet, needs_two_witnesses};
+use crate::activation::{Activation, ReplicaSet};
 use crate::adoption::NewestSnapshot;
 use crate::context::Context;
 use crate::decoded_replica::DecodedReplica;
@@ -47,8 +47,6 @@ pub(crate) struct Group {
     known_map_version: MapVersion,
     /// The latest configuration that the pool service is known to have recorded.
     recorded: Option<GroupConfiguration>,
-    /// A configuration whose two survivors could not be linked.
-    unlinkable_configuration: Option<ConfigurationId>,
     held_inputs: VecDeque<HeldInput>,
     cleanup: Option<Backoff>,
     is_acknowledgment_due: bool,
@@ -72,7 +70,6 @@ impl Group {
             minimum_open: ConfigurationId::default(),
             known_map_version: MapVersion(0),
             recorded: None,
-            unlinkable_configuration: None,
             held_inputs: VecDeque::new(),
             cleanup: None,
             is_acknowledgment_due: false,
@@ -82,12 +79,7 @@ impl Group {
     pub fn recover_replica(&mut self, recovered: DecodedReplica, context: &mut Context) {
         let mut configuration = recovered.key.configuration;
         match recovered.result {
-            Ok(mut replica) => {
-                let was_leader =
-                    replica.get_leader().is_some_and(|leader| leader.server == context.options.instance.server);
-                if !was_leader && !replica.has_predecessor() {
-                    replica.stored_log = None;
-                }
+            Ok(replica) => {
                 if replica.is_witness() {
                     context.count_rare_event("witness restarted before its backfill");
                 }
@@ -131,8 +123,7 @@ impl Group {
         self.release_held_inputs(context);
     }
 
-    /// Learns that the pool service has recorded `recorded`, which makes all lower configurations obsolete unless it is
-    /// provisional.
+    /// Learns that the pool service has recorded `recorded`, which makes all lower configurations obsolete.
     pub fn handle_recorded(&mut self, recorded: GroupConfiguration, context: &mut Context) {
         if self.recorded.as_ref().is_some_and(|known| known.id >= recorded.id) {
             return;
@@ -141,9 +132,6 @@ impl Group {
         self.recorded = Some(recorded);
         self.seal_below(recorded_id, context);
         self.update_role(context);
-        if recorded_id.is_provisional() {
-            return self.release_held_inputs(context);
-        }
         let current = self.replicas.split_off(&recorded_id);
         let obsolete = std::mem::replace(&mut self.replicas, current).into_values();
         let obsolete = obsolete.map(|replica| replica.get_stored_key().configuration);
@@ -222,7 +210,8 @@ impl Group {
             Role::Serving(leader) if leader.is_stalled(context.now.monotonic) => {
                 context.count_rare_event("stalled leader stepped down");
                 // A new attempt answers the waiting requests, and tells later ones which servers it waits for.
-                self.begin_next_attempt(context);
+                self.seal_below(get_successor(self.minimum_open), context);
+                self.update_role(context);
             }
             Role::Serving(leader) => leader.handle_timeout(context),
         }
@@ -240,16 +229,9 @@ impl Group {
     pub fn flush(&mut self, context: &mut Context) {
         if let Role::Serving(leader) = &mut self.role {
             leader.flush(context);
-            // A link of all four replicas follows. Once that is recorded, the failed ones can remove their logs.
-            if self.minimum_open.is_provisional() && !leader.get_view().has_witness {
-                context.count_rare_event("provisional configuration completed");
-                self.begin_next_attempt(context);
-            }
         }
         if let Some(replica) = self.replicas.get_mut(&self.minimum_open)
             && matches!(self.role, Role::Passive)
-            // The image of a former leader must have no uncommitted state while its log can become an origin.
-            && (!replica.has_predecessor() || self.recorded.as_ref().is_some_and(|known| known.id == self.minimum_open))
         {
             replica.compact_if_due([], context);
         }
@@ -292,11 +274,6 @@ impl Group {
         }
     }
 
-    fn begin_next_attempt(&mut self, context: &mut Context) {
-        self.seal_below(get_successor(self.minimum_open), context);
-        self.update_role(context);
-    }
-
     fn observe_map_version(&mut self, version: MapVersion, context: &mut Context) {
         self.known_map_version = self.known_map_version.max(version);
         context.require_map(version);
@@ -330,12 +307,6 @@ impl Group {
         if is_leader && matches!(self.role, Role::Passive) {
             // Only this process creates ids with this map version, and it has sealed each that it used.
             self.seal_below(ConfigurationId { map_version, attempt: 0 }, context);
-            let is_provisional = (self.recorded.as_ref())
-                .filter(|recorded| Some(recorded.id) != self.unlinkable_configuration)
-                .is_some_and(|recorded| needs_two_witnesses(recorded, &expected_replicas, &self.replicas, context));
-            if self.minimum_open.is_provisional() != is_provisional {
-                self.seal_below(get_successor(self.minimum_open), context);
-            }
             let configuration = GroupConfiguration { id: self.minimum_open, replicas: expected_replicas };
             let activation =
                 Activation::start(self.id, configuration, self.recorded.clone(), &mut self.replicas, context);
@@ -374,7 +345,7 @@ impl Group {
             }
             tracing::debug!(group = %self.id, ?configuration, "serving");
             context.actions.push_back(Action::GroupChanged(self.id));
-            return Role::Serving(Box::new(Leader::new(replica, activation.witnesses.clone(), context)));
+            return Role::Serving(Box::new(Leader::new(replica, activation.witness, context)));
         }
         if activation.predecessor.is_some() {
             context.count_rare_event("failover started from a replaced configuration");

@@ -24,10 +24,10 @@ impl Group {
         context: &mut Context,
     ) -> Result<()> {
         match (message, &mut self.role) {
-            (PeerMessage::Append { configuration, uncommitted_count }, _) => {
+            (PeerMessage::Append(configuration), _) => {
                 if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
                     replica
-                        .handle_append(trailer, uncommitted_count, context)
+                        .handle_append(trailer, context)
                         .inspect_err(|_| self.discard_replica(sender, configuration, context))?;
                 }
             }
@@ -46,16 +46,6 @@ impl Group {
             }
             (PeerMessage::Fetch { configuration, offset }, _) => {
                 self.handle_fetch(sender.server, configuration, offset, context);
-            }
-            (PeerMessage::FetchOrigin { configuration, origin, offset }, _) => {
-                self.handle_seal(configuration, configuration.map_version, context);
-                let replica = find_log(&mut self.replicas, origin.configuration);
-                if let Some(image) =
-                    replica.and_then(|replica| replica.get_origin_image(configuration, &origin, context))
-                {
-                    let chunk = ImageChunk::new(image, offset, context.options.transfer_chunk_bytes);
-                    context.send_message(sender.server, self.id, &PeerMessage::FetchReply { configuration, chunk });
-                }
             }
             (PeerMessage::Install { configuration, chunk }, _) => {
                 self.handle_install(sender, &configuration, &chunk, context)?;
@@ -87,10 +77,6 @@ impl Group {
                 activation.handle_compare_reply(sender, tail, &mut self.replicas, context).inspect_err(|_| {
                     self.discard_replica(context.options.instance, predecessor, context);
                 })?;
-                if matches!(&self.role, Role::Activating(activation) if activation.has_failed_link) {
-                    self.unlinkable_configuration = Some(predecessor);
-                    self.begin_next_attempt(context);
-                }
             }
             (PeerMessage::Link { configuration, predecessor, tail }, _) => {
                 self.handle_link(sender, configuration, predecessor, tail, context)
@@ -263,7 +249,6 @@ impl Group {
                 self.incoming_image = None;
                 let key = ReplicaKey { group: self.id, configuration: id };
                 let mut replica = Replica::decode_image(key, image.clone(), &context.options)?;
-                replica.committed_position = replica.state.position;
                 replica.write_image(image, replica.state.position, context);
                 self.replicas.insert(id, replica);
                 self.update_role(context);

@@ -96,11 +96,7 @@ impl ReplicatedLog {
             last_position: position,
             open_buffer: Vec::new(),
             open_entries: Vec::new(),
-            header_bytes: encode_into(
-                &PeerMessage::Append { configuration: replica.configuration.id, uncommitted_count: 0 },
-                Vec::new(),
-            )
-            .len(),
+            header_bytes: encode_into(&PeerMessage::Append(replica.configuration.id), Vec::new()).len(),
             batches: VecDeque::new(),
             pending_bytes: 0,
             update_memory_bytes: 0,
@@ -144,9 +140,7 @@ impl ReplicatedLog {
         let mut buffer = std::mem::take(&mut self.open_buffer);
         if buffer.is_empty() {
             buffer.reserve(BATCH_BYTES_INITIAL);
-            let uncommitted_count = u8::try_from(self.batches.len()).unwrap_or(u8::MAX);
-            let header = PeerMessage::Append { configuration: self.configuration, uncommitted_count };
-            buffer = encode_into(&(header, self.last_position.get_next()), buffer);
+            buffer = encode_into(&(PeerMessage::Append(self.configuration), self.last_position.get_next()), buffer);
         }
         let entry_offset = buffer.len();
         self.open_buffer = encode_into(&entry, buffer);
@@ -308,7 +302,6 @@ impl ReplicatedLog {
     /// Leaves the uncommitted records to `replica`, and returns all waiters.
     pub fn end_log(self, replica: &mut Replica, options: &HostOptions) -> Vec<Waiter> {
         let mut waiters = Vec::new();
-        replica.committed_position = replica.state.position;
         for batch in self.batches {
             let (entries, batch_waiters): (Vec<_>, Vec<_>) = batch.entries.into_iter().unzip();
             replica.add_uncommitted_record(&batch.message.slice(self.header_bytes..), entries, options);

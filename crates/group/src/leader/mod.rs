@@ -76,7 +76,7 @@ pub(crate) struct Leader {
     last_change_time: Duration,
     expiry: ExpirySchedule,
     retention: RetentionSchedule,
-    /// Present until all witnesses have the index durably.
+    /// Present until the witness, if any, has the index durably.
     backfill: Option<Backfill>,
 }
 
@@ -130,12 +130,12 @@ enum Waiter {
 }
 
 impl Leader {
-    /// Starts to serve. `replica` is installed on all replicas of its recorded configuration but `witnesses`.
-    pub fn new(mut replica: Replica, witnesses: Vec<ServerInstance>, context: &mut Context) -> Self {
+    /// Starts to serve. `replica` is installed on all replicas of its recorded configuration but `witness`.
+    pub fn new(mut replica: Replica, witness: Option<ServerInstance>, context: &mut Context) -> Self {
         assert!(!replica.is_witness() && replica.durable_position.is_some(), "a leader has its whole state durably");
         replica.forget_predecessor();
         let mut leader = Self {
-            backfill: Backfill::plan(witnesses, &replica, context),
+            backfill: witness.map(|witness| Backfill::new(witness, replica.state.position, context)),
             group: replica.state.group,
             log: ReplicatedLog::new(&replica),
             members: replica.state.members.clone(),

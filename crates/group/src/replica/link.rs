@@ -88,7 +88,7 @@ impl Replica {
     pub fn link_configuration(&mut self, configuration: GroupConfiguration, context: &mut Context) {
         let marker = encode_marker(self.state.position, &Entry::Link(configuration.clone()));
         self.set_linked_configuration(configuration);
-        (self.durable_position, self.probe_round, self.committed_position) = (None, 0, self.state.position);
+        (self.durable_position, self.probe_round) = (None, 0);
         self.reordered_records.clear();
         self.write_record(marker, self.state.position, context);
     }

@@ -13,7 +13,7 @@ use epochstore_protocol::{Error, GroupConfiguration, GroupId, ReplicaWrite, Resu
 use super::{Replica, encode_marker, join_image, split_image};
 use crate::HostOptions;
 use crate::context::Context;
-use crate::entry::{Entry, LogPosition, Origin};
+use crate::entry::{Entry, LogPosition};
 use crate::message::ALL_BYTES_RECEIVED;
 use crate::state::GroupState;
 use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
@@ -21,15 +21,13 @@ use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
 pub(super) struct Witness {
     /// The position before `records`.
     base: LogPosition,
-    /// Present in a provisional configuration. It starts at `base`.
-    pub origin: Option<Origin>,
     records: Vec<Bytes>,
     incoming_image: ImageBuffer,
 }
 
 impl Witness {
     pub fn new(base: LogPosition) -> Self {
-        Self { base, origin: None, records: Vec::new(), incoming_image: ImageBuffer::default() }
+        Self { base, records: Vec::new(), incoming_image: ImageBuffer::default() }
     }
 
     pub fn add_record(&mut self, record: Bytes) {
@@ -40,11 +38,7 @@ impl Witness {
         let mut state = GroupState::new(group);
         state.position = self.base;
         let chunks = self.incoming_image.get_chunks().iter().cloned().map(Entry::Backfill);
-        let markers = [Entry::OmitState]
-            .into_iter()
-            .chain(self.origin.map(Entry::Origin))
-            .chain(chunks)
-            .map(|entry| encode_marker(self.base, &entry));
+        let markers = [Entry::OmitState].into_iter().chain(chunks).map(|entry| encode_marker(self.base, &entry));
         let records = Vec::from_iter(markers.chain(self.records.iter().cloned()));
         join_image(configuration, &state, &records, GroupIndex::default().encode())
     }
@@ -58,13 +52,9 @@ impl Witness {
 }
 
 impl Replica {
-    /// Returns the image of a witness of this configuration. Its log starts at the end of this one, or has the records of `origin`.
-    pub fn encode_witness_image(&self, origin: Option<(Origin, Vec<Bytes>)>) -> Rope {
-        let witness = match origin {
-            Some((origin, records)) => Witness { origin: Some(origin), records, ..Witness::new(origin.start) },
-            None => Witness::new(self.state.position),
-        };
-        witness.encode_image(self.state.group, &self.configuration)
+    /// Returns the image of a witness of this configuration, whose log starts at the end of this one.
+    pub fn encode_witness_image(&self) -> Rope {
+        Witness::new(self.state.position).encode_image(self.state.group, &self.configuration)
     }
 
     pub fn is_witness(&self) -> bool {

@@ -141,7 +141,7 @@ impl GroupState {
             }
             Entry::DropContainers(containers) => self.drop_containers(containers),
             Entry::Archive(step) => self.index.apply_archiving(&step),
-            Entry::Link(_) | Entry::OmitState | Entry::Origin(_) | Entry::Backfill(_) => {}
+            Entry::Link(_) | Entry::OmitState | Entry::Backfill(_) => {}
         }
         Outcome::Done
     }

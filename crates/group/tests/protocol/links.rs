@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochstore_group::Event;
 use epochstore_protocol::{Epoch, Error, PoolRequest, Result, ServerId};
-use epochstore_simulator::{CONTAINER, Cluster, Counters};
+use epochstore_simulator::{CONTAINER, Cluster};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -58,67 +58,6 @@ fn the_cost_of_a_failover_does_not_depend_on_the_size_of_the_index() {
     }
 }
 
-/// Writes `write_count` times, kills the replicas with the indexes `victims`, and writes again. Returns the last version, and the
-/// time and the bytes that it took.
-fn fail_two_replicas(write_count: u32, victims: [usize; 2]) -> (Cluster, Version, (Duration, u64)) {
-    let mut cluster = start_linking_cluster();
-    (0..write_count).for_each(|content| _ = cluster.write(&[FIRST], content));
-    let (replicas, before) =
-        (cluster.get_replicas(FIRST), (cluster.now, cluster.message_bytes + cluster.written_bytes));
-    let victims = victims.map(|index| replicas[index]);
-    victims.iter().for_each(|server| cluster.crash_server(*server));
-    cluster.mark_down(&victims);
-    let version = cluster.write(&[FIRST], 0);
-    let cost = (cluster.now - before.0, (cluster.message_bytes + cluster.written_bytes - before.1) as u64);
-    (cluster, version, cost)
-}
-
-#[test]
-fn the_cost_of_a_double_failover_does_not_depend_on_the_size_of_the_index() {
-    for victims in (0..4).flat_map(|first| (0..first).map(move |second| [first, second])) {
-        let [small, large] = [10, 1000].map(|write_count| {
-            let (mut cluster, version, cost) = fail_two_replicas(write_count, victims);
-            let start_time = cluster.now;
-            while cluster.get_view(FIRST).unwrap().has_witness {
-                cluster.write(&[FIRST], 1);
-                cluster.run_for(Duration::from_millis(100));
-            }
-            assert!(cluster.now - start_time < Duration::from_secs(5), "a busy group has delayed the backfill");
-            // Only the former witnesses have a log.
-            let linked = &cluster.get_replicas(FIRST)[..2];
-            for &server in linked {
-                cluster.crash_server(server);
-                cluster.get_server(server).disk.clear();
-            }
-            cluster.start_servers(linked);
-            assert!(cluster.read(FIRST, LATEST).unwrap() > Some(version));
-            cost
-        });
-        assert!(large.0 == small.0 && large.1 < small.1 * 11 / 10, "small={small:?} large={large:?}");
-    }
-}
-
-#[test]
-fn the_longer_of_two_witnesses_supplies_the_records_that_old_disks_have_lost() {
-    for current_index in [2, 3] {
-        let (mut cluster, ..) = fail_two_replicas(1, [0, 1]);
-        let replicas = cluster.get_replicas(FIRST);
-        // The other witness is newer than both states.
-        let old_disks = [0, 1, 5 - current_index].map(|index| {
-            cluster.write(&[FIRST], 2);
-            (replicas[index], cluster.get_server(replicas[index]).disk.clone())
-        });
-        let version = cluster.write(&[FIRST], 3);
-        assert!(cluster.get_view(FIRST).unwrap().has_witness);
-        for (server, disk) in old_disks {
-            cluster.crash_server(server);
-            cluster.get_server(server).disk = disk;
-        }
-        lose_power(&mut cluster, &[]);
-        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
-    }
-}
-
 #[test]
 fn power_loss_before_the_backfill_is_survived_if_any_two_replicas_never_return() {
     for (first, second) in (0..4).flat_map(|first| (0..first).map(move |second| (first, second))) {
@@ -147,7 +86,7 @@ fn power_loss_that_reaches_two_replicas_first_is_survived_if_the_other_two_never
 }
 
 /// Crashes two replicas while records are in flight, and writes on. Then all servers lose power, and two never return.
-fn lose_power_after_double_failure(seed: u64) -> Counters {
+fn lose_power_after_double_failure(seed: u64) {
     let mut cluster = Cluster::start_with(seed, move |options| {
         (options.link_bytes_min, options.transfer_chunk_bytes) = (0, 1000);
         options.checkpoint_log_bytes_min = [0, 1 << 20][seed as usize % 2];
@@ -191,17 +130,11 @@ fn lose_power_after_double_failure(seed: u64) -> Counters {
     assert_eq!(cluster.read(FIRST, LATEST), Ok(expected), "seed={seed}");
     cluster.run_until_idle();
     cluster.assert_no_obsolete_replicas();
-    cluster.counters
 }
 
 #[test]
 fn power_loss_at_any_time_after_a_double_failure_is_survived_if_two_servers_never_return() {
-    let counters = Counters::from_iter((0..500).flat_map(lose_power_after_double_failure));
-    for event in
-        ["state requested from an origin", "origin replayed up to the link", "provisional configuration completed"]
-    {
-        assert!(counters.contains_key(event), "no seed reached {event:?}");
-    }
+    (0..500).for_each(lose_power_after_double_failure);
 }
 
 #[test]
