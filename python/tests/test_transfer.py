@@ -75,6 +75,8 @@ def test_commands_keep_every_property(
     assert "verified" in run_checkpoint_command("verify", destination.name)
     run_checkpoint_command("diff", run.name, "--other-container", destination.name)
     assert describe_latest(destination.name) == describe_latest(run.name)
+    assert "PHASE" in run_checkpoint_command("describe", run.name)
+    assert "PHASE" not in run_checkpoint_command("describe", destination.name)
     assert destination.list_checkpoints()[0].stored_bytes == run.list_checkpoints()[-1].stored_bytes
 
     with destination.begin_checkpoint(0) as checkpoint:
@@ -88,6 +90,19 @@ def test_commands_keep_every_property(
 
     run_checkpoint_command("copy", run.name, destination.name, "--step", -2, "--take-over")
     run_checkpoint_command("diff", run.name, "--step", -2, "--other-container", destination.name, "--other-step", -2)
+
+
+def test_archive_of_format_1_imports_whole(destination: epochstore.Run) -> None:
+    """Release 0.6.0 wrote the archive, and every later release must read it. Never regenerate it."""
+    assert destination.import_checkpoint(Path(__file__).with_name("archive-format-1")).is_complete
+    assert [(entry.step, entry.is_pinned) for entry in destination.list_checkpoints()] == [(2, True)]
+    expected_field = np.arange(120_000, dtype="f4").reshape(300, 400)
+    expected_field[100:200, 50:60] = -1
+    with destination.open_checkpoint() as reader:
+        assert np.array_equal(reader["field"][:], expected_field)
+        assert list(reader["labels"][:]) == ["größer", "x" * 5000]
+        assert list(reader["sum"][:]) == [9, 1, 2, 9]
+        assert (reader.attrs["title"], reader["field"].attrs["units"]) == ("storm", "K")
 
 
 def test_retention_keeps_the_source_between_the_parts_of_a_read_only_export(

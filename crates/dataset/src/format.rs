@@ -213,7 +213,7 @@ pub(crate) struct ManifestHead {
     pub(crate) size_bytes: u64,
     /// See [`CheckpointInfo::stored_bytes`](crate::CheckpointInfo::stored_bytes). `None` in format 5 and earlier.
     pub(crate) stored_bytes: Option<u64>,
-    /// `None` in format 5 and earlier.
+    /// `None` in format 5 and earlier, and after an import.
     pub(crate) timing: Option<OwnerTiming>,
 }
 

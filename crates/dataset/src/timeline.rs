@@ -56,7 +56,7 @@ impl WriterTimeline {
 
 impl CheckpointReader {
     /// Reads the record of every flush, with two requests per group. The result is `None` for a checkpoint of release 0.5.0
-    /// or earlier.
+    /// or earlier, and for the result of an import or a copy.
     pub async fn load_timeline(&self) -> Result<Option<Timeline>> {
         let Some(owner) = self.load_head().await?.and_then(|head| head.timing) else { return Ok(None) };
         let mut writers = BTreeMap::new();

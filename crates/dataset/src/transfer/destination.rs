@@ -83,6 +83,8 @@ impl Destination {
         let (mut head, placement) =
             (ManifestHead::decode(head)?, self.object.get_container().get_pool().get_session().get_placement());
         head.copy_count = head.copy_count.clamp(1, placement.get_map().parameters.group_count.into());
+        // The times count from the beginning of the source's attempt, and refer to the servers of its pool.
+        head.timing = None;
         let copies = (0..head.copy_count).map(|index| (ManifestStream::Copy(index).open(&self.object), root.clone()));
         write_streams(copies.collect()).await?;
         self.run_object.put(self.values_dkey.as_bytes(), MANIFEST_AKEY, encode_record(&head)).await.map(drop)
