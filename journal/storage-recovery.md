@@ -75,4 +75,4 @@ A sparse copy would have left it without blocks. A start now replaces such a spa
 
 The spare has 1.5 MiB beyond the segment that a restart needs. A refused overwrite frees 256 KiB of that; XFS took 128 KiB for one block. If space is short,
 `FALLOC_FL_UNSHARE_RANGE` is applied to the pool service's files, to a resumed head, and to a free segment, which is deleted if that fails. A full XFS refuses that call even for blocks that are not shared, so `FIEMAP` selects them. Doing so always would copy
-whole segments. Pool files above about 1 MiB in total would still not fit. The test is `reflinked_full_disk_blocks_start`.
+whole segments. Pool files above about 1 MiB in total still do not fit (`reflinked_pool_files_block_start`, expected to fail). The test is `reflinked_full_disk_blocks_start`.
