@@ -23,6 +23,12 @@ and NFS has the same with its pages. Windows are charged to the connection's rea
 Writes are committed *before* a call from which another rank can learn something. The guess that the same list serves reads was wrong: a reader
 learns at the *end* of a call, and also from waits, tests and probes, which commit nothing. Each of them increments one counter when it returns.
 
+The library's own messages bypass its wrappers, so at first a sync or a collective transfer on another file expired nothing. They now do.
+
+The cache was also on by default at first. But a rename is an ordering call, and a rank that waits for one makes no MPI call, so a program that followed the manual
+read old bytes without an error. A rank that polled a flag in the file would never see it. So the cache needs `EPOCHSTORE_MPIIO_READ_CACHE=1`, and the results below
+for HDF5 apply only with it. `mpiio_read_only_handle_misses_ordered_write` tests both. A default cache that lasts for one `H5Dread` would be safe, but was not built.
+
 A sync of a read-only handle used to discard its read-ahead, so merged reads had none. That was unnecessary, because each uncached read validates prefetched bytes
 with its own lookup.
 

@@ -44,6 +44,7 @@ int convert_error(int code) {
 }
 
 int reduce_error(MPI_Comm communicator, int error) {
+    EXPIRE_CACHES_ON_RETURN();
     RETURN_IF_ERROR(FIND_NEXT(PMPI_Allreduce)(MPI_IN_PLACE, &error, 1, MPI_INT, MPI_MAX, communicator));
     return error;
 }

@@ -1,20 +1,32 @@
 #include "read_cache.h"
 
+#include <stdlib.h>
+#include <string.h>
+
 #include "file.h"
 #include "interpose.h"
 
 static _Atomic uint64_t ordering_call_count;
+static bool is_cache_enabled;
+
+// The default is off, because a rank that waits for another's rename makes no call that could expire the cache.
+__attribute__((constructor)) static void read_cache_setting(void) {
+    const char *value = getenv("EPOCHSTORE_MPIIO_READ_CACHE");
+    is_cache_enabled = value && strcmp(value, "1") == 0;
+}
 
 void count_ordering_call(char *scope) {
     (void)scope;
     ordering_call_count++;
 }
 
-void expire_outdated_cache(pool_file *file) {
+bool prepare_cached_read(pool_file *file) {
     uint64_t call_count = ordering_call_count;
-    if (file->cache_version == call_count) return;
-    epochstore_expire_file_cache(file->data);
-    file->cache_version = call_count;
+    if (is_cache_enabled && file->cache_version != call_count) {
+        epochstore_expire_file_cache(file->data);
+        file->cache_version = call_count;
+    }
+    return is_cache_enabled;
 }
 
 // These commit nothing, but show that another rank has sent a message. So do the waits and tests in requests.c.

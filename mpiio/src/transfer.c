@@ -117,8 +117,7 @@ int read_view(file_transfer *transfer) {
     if (transfer->byte_count == 0) return MPI_SUCCESS;
     if (!has_writable_handle(transfer->file)) {
         // A short read is repeated without the cache, so that a rank can poll a growing file.
-        expire_outdated_cache(transfer->file);
-        transfer->uses_cache = true;
+        transfer->uses_cache = prepare_cached_read(transfer->file);
         int error = read_prefix(transfer);
         transfer->uses_cache = false;
         RETURN_IF_ERROR(error);

@@ -229,6 +229,7 @@ static void reduce_summary(const pool_file *file, write_summary *summary, int64_
 // Collective writes commute unless two ranks write the same byte, so they stay queued and small ones are still packed.
 // That is certain if the calls advance through the file, or if each rank stays within its own segment.
 int order_collective_write(pool_file *file, byte_range range) {
+    EXPIRE_CACHES_ON_RETURN();
     finish_requests(file->communicator);
     int error = commit_other_handles(file);
     lock_order_mutex();
