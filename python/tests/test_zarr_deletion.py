@@ -226,6 +226,20 @@ def test_document_is_not_replaced_after_an_interrupted_shrink(run: epochstore.Ru
     assert file_system.cat_file(path) == document
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
+def test_growth_of_copied_keys_omits_outer_elements(run: epochstore.Run) -> None:
+    source, target = shrink_without_clearing(run).store, zarr.storage.MemoryStore()
+
+    async def copy_keys() -> None:
+        async for key in source.list():
+            await target.set(key, await source.get(key, cpu.buffer_prototype))
+
+    asyncio.run(copy_keys())
+    array = zarr.open_array(target, path="a")
+    array.resize(8)
+    assert array[:].tolist() == [1, 1] + [0] * 6
+
+
 def test_local_growth_after_a_finished_shrink_omits_outer_elements(run: epochstore.Run, tmp_path: Path) -> None:
     shrink_without_clearing(run).resize(2)
     FileSystem(run).get("data.zarr/a", str(tmp_path / "a"), recursive=True)

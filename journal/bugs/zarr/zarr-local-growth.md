@@ -22,4 +22,7 @@ Other file names cost a comparison; a write of a document costs one more read.
 
 **Limit.** An array that 0.5.0 left unfinished has no flag, so only its growth on a mount is refused. The changelog has the upgrade step.
 
+**Open.** A copy that never opens the flag succeeds: `cp -r ARRAY/*` in format 3, and a loop over the keys of the URL's store, whose listing omits the flag.
+`test_growth_of_copied_keys_omits_outer_elements` is expected to fail.
+
 **Tests.** `zarr_local_growth_after_killed_resize`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
