@@ -34,6 +34,20 @@ promotion, and that must not have the completion records without the data.
 **One lease of 7 days is shared by the parts.** A reader's lease ends with its process, so retention could delete the source between two parts, or
 while a requeued job waits. A named expiring snapshot would keep the bytes, but not the checkpoint that a later part has to select.
 
+## Measurements
+
+One run of `bench/run routed transfer`, with the dev profile on a busy host: 0.95 GiB, links of 200 Mbit/s, and the archive on tmpfs.
+
+| | seconds | share of the links' limit | CPU s per GiB | peak MiB per process |
+|---|---|---|---|---|
+| export, 1 part | 41.4 | 99.7% | 4.5 | 140 |
+| export, 8 parts | 5.6 | 92% | 4.7 | 139 |
+| import, 1 part | 46.7 | 99.5% | 3.2 | 216 |
+| import, 8 parts | 6.2 | 93% | 6.7 | 154 |
+
+On unlimited loopback, three exports and imports of 2 GiB ran at 1.9 to 3.1 GiB/s and took 1.5 to 1.7 CPU s per GiB, over two thirds of it in the kernel.
+That misses the goal of 1 CPU s. No disk or release build has been measured.
+
 ## Not built
 
 A backup of a whole container. The file layer knows nothing of checkpoints for that purpose. It also needs a listing of all objects, a snapshot that a
