@@ -49,6 +49,8 @@ def grow_array(path):
 def copy_array(path, target):
     """Return whether each tool has succeeded."""
     commands = [["cp", "-r", path, target], ["tar", "-cf", "copy.tar", "-C", path, "."]]
+    # The shell's pattern omits the names that start with a dot.
+    commands.append(["sh", "-c", 'mkdir "$2" && cp -r "$1"/* "$2"', "sh", path, f"{target}-by-pattern"])
     return [subprocess.run(command, capture_output=True, check=False).returncode == 0 for command in commands]
 
 
@@ -67,9 +69,9 @@ def check_behaviour(pool):
             assert_equal(zarr.open_array(path)[:].tolist(), [1], f"values of {name} on the mount")
             if not IS_CONTROL:
                 assert_equal(grow_array(path), "EINVAL", f"growth of {name} on the mount")
-                assert_equal(copy_array(path, f"failed-{name}"), [False, False], f"copies of {name}")
+                assert_equal(copy_array(path, f"failed-{name}"), [False] * 3, f"copies of {name}")
                 zarr.open_array(url).resize(1)
-            assert_equal(copy_array(path, f"copy-{name}"), [True, True], f"copies of {name} without outer values")
+            assert_equal(copy_array(path, f"copy-{name}"), [True] * 3, f"copies of {name} without outer values")
             assert_equal([grow_array(f"copy-{name}"), grow_array(path)], [EXPECTED_VALUES] * 2, f"grown {name}")
     return "no growth shows a value outside the shape"
 

@@ -21,7 +21,7 @@ ValueT = TypeVar("ValueT")
 # The character after `INTERNAL_PREFIX`, in the order of the markers that store these keys in a directory.
 INTERNAL_KINDS = "gsd"
 # Exists with a directory's shape marker. It cannot be opened, and has no contents, which a quota would refuse.
-SHAPE_FLAG_NAME = ".unfinished-resize"
+SHAPE_FLAG_NAME = "unfinished-zarr-resize"
 ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")
 # After this time, calls on other paths also free the space of a deletion. Doing so is safe while the deleter is alive.
 ABANDONED_DELETION_SECONDS = 60

@@ -196,7 +196,7 @@ def test_copy_of_an_interrupted_resize_omits_outer_elements(
         array = zarr.open_array(open_url_store(run, path))
         array.resize((6, 2))
         assert array[:].tolist() == [[1, 1]] + [[0, 0]] * 5
-        assert not FileSystem(run).exists(f"{path}/.unfinished-resize")
+        assert not FileSystem(run).exists(f"{path}/unfinished-zarr-resize")
 
 
 def shrink_without_clearing(run: epochstore.Run) -> zarr.Array:
@@ -218,7 +218,7 @@ def test_document_is_not_replaced_after_an_interrupted_shrink(run: epochstore.Ru
     shrink_without_clearing(run)
     file_system, path = FileSystem(run), "data.zarr/a/zarr.json"
     if not has_flag:
-        file_system.rm_file("data.zarr/a/.unfinished-resize")
+        file_system.rm_file("data.zarr/a/unfinished-zarr-resize")
     document = file_system.cat_file(path)
     for write_document in (lambda: file_system.pipe_file(path, b"{}"), lambda: file_system.open(path, "r+b")):
         with pytest.raises(epochstore.InvalidArgumentError, match="unfinished append or resize"):

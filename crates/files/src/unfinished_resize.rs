@@ -8,8 +8,9 @@ use crate::error::{quote_name, reject_argument};
 use crate::format::MARKER_AKEYS;
 use crate::{FileSystem, Node, Result};
 
-/// The file that exists in such an array's directory. It has a size, because `tar` opens no empty file.
-pub(crate) const RESIZE_FLAG_NAME: &[u8] = b".unfinished-resize";
+/// The file that exists in such an array's directory. It has a size, because `tar` opens no empty file,
+/// and no leading dot, which `cp -r DIRECTORY/*` would skip.
+pub(crate) const RESIZE_FLAG_NAME: &[u8] = b"unfinished-zarr-resize";
 const SHAPE_MARKER_AKEY: &[u8] = MARKER_AKEYS[1];
 const ARRAY_DOCUMENT_NAMES: [&[u8]; 2] = [b"zarr.json", b".zarray"];
 const REMEDY: &str = "its Zarr array has an unfinished append or resize, whose values a growth would show; \
