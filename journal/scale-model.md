@@ -46,6 +46,7 @@ Nothing was changed for these. The fields took 5.9 s and then 4.5 s, with 2 s an
 | checkpoint of the fields | 5.7, 6.0, 5.6 | **7.3, 6.5, 7.5** |
 | their restart | 5.4, 6.2, 5.2 | 5.3, 6.8, 5.7 |
 
-The fields' checkpoint is slower in all three, for an unknown reason. A single run of 680f1b34, which has the same write path, took 6.0 s, and the same code as 82d138b5 once took 6.9 to 8.7 s.
+The fields' checkpoint looked slower, but four further alternating runs, on a noisier host, did not repeat that: 9.5, 7.9, 5.9 and 8.7 s before, and 8.3, 6.0, 8.6 and 6.1 s after.
+A pool's first checkpoint varies that much. Its second took 4.4 to 5.9 s before, and 4.3 to 4.8 s after.
 
 **Limit.** A rank has one stripe instead of 700, so it has no pipeline, and its headers and block index weigh more. A fragment takes 1,000 times longer on a link, while timeouts are unchanged.

@@ -38,3 +38,8 @@ writes than with 0.5.0 in most intervals of 5 s. Those were single runs on a bus
 On a network that reorders packets, any later stall of 10 ms also counts as a loss, because the kernel's counter is read only at stalls.
 
 **Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`, which is expected to fail in some runs.
+
+**Later trials,** of which none is in the product. With a report in every reply to a congested host, six runs had no failure and took 169 to 199 s. Before, one of seven had three failures.
+In release builds, 24 writers beside 40 busy loops on one core, with 15% loss, made 224 to 258 writes, and 268 to 291 with 0.5.0; a debug build made 181.
+A verdict that also required late acknowledgments of eight probes gave 268 to 278, and five runs of the case's workload took 112 to 134 s. But three other runs, which
+started on overloaded cores, had 35 to 88 failures, so it was dropped.

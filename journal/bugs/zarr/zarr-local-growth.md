@@ -22,7 +22,8 @@ Other file names cost a comparison; a write of a document costs one more read.
 
 **Limit.** An array that 0.5.0 left unfinished has no flag, so only its growth on a mount is refused. The changelog has the upgrade step.
 
-**Open.** A copy that never opens the flag succeeds: `cp -r ARRAY/*` in format 3, and a loop over the keys of the URL's store, whose listing omits the flag.
+**Open.** A copy that never opens the flag succeeds. `cp -r ARRAY/*` did while the flag's name began with a dot. A loop over the keys of the URL's store still does, because its
+listing omits the flag; by reading, so does one over a `ZarrStore`, which has none. `list` and `list_prefix` could refuse while a marker exists below their prefix, with another method for Zarr's own calls.
 `test_growth_of_copied_keys_omits_outer_elements` is expected to fail.
 
 **Tests.** `zarr_local_growth_after_killed_resize`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
