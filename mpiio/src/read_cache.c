@@ -9,7 +9,9 @@
 static _Atomic uint64_t ordering_call_count;
 static bool is_cache_enabled;
 
-// The default is off, because a rank that waits for another's rename makes no call that could expire the cache.
+// The cache makes HDF5's independent reads about 20 times as fast. The default is off, because a rank that waits for
+// another's rename makes no call that could expire the cache. Turn it on for a job whose input files are complete.
+// See journal/file-byte-cache.md.
 __attribute__((constructor)) static void read_cache_setting(void) {
     const char *value = getenv("EPOCHSTORE_MPIIO_READ_CACHE");
     is_cache_enabled = value && strcmp(value, "1") == 0;
