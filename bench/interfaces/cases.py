@@ -20,6 +20,7 @@ from bench.interfaces.checkpoints import (
     time_incremental_steps,
     time_mpi_job,
     time_python_checkpoint,
+    time_storm_job,
 )
 from bench.interfaces.files import (
     run_on_mount,
@@ -64,6 +65,9 @@ def list_cases() -> dict[str, tuple[Callable[[Trial], None], list[str]]]:
     for library in ("mpiio", "hdf5"):
         keywords = {"size": CHECKPOINT_SIZES["small"], "product_library": library, "mode": "independent"}
         add_case(f"preload-{library}-independent", f"{library}-romio", time_mpi_job, **keywords)
+    storm_peers = "adios2 adios2-compressed hdf5-romio hdf5-romio-compressed pnetcdf-romio"
+    add_case("storm-fields", storm_peers, time_storm_job, is_compressible=True)
+    add_case("storm-incompressible", storm_peers, time_storm_job, is_compressible=False)
     add_case("incremental-steps", "h5py", time_incremental_steps)
     for name, block_bytes, block_count in [
         ("4k", 4 * KIB, 1500),

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import os
 import time
 from collections.abc import Iterator
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import h5py
@@ -18,19 +20,34 @@ from bench.interfaces.trial import (
     PRODUCT,
     Trial,
     generate_array,
+    generate_bytes,
+    list_paths,
     run_command,
     verify_equal,
 )
+from bench.ranks.fields import ELEMENT_BYTES, HEADER, write_fields
 from harness.compilers import query_pkg_config
 
 WRITER_COUNT, READER_COUNT = 6, 4
 # The count of float64 variables, and their shape.
 CHECKPOINT_SIZES = {"small": (23, (11, 53, 37)), "many": (700, (13, 47, 61)), "large": (13, (47, 389, 431))}
+# A writer's column has the sample's 28 x 28 points, so that no codec finds the sample's repetitions within a block.
+STORM_SIZE, STORM_RANK_COUNTS = (800, (48, 4 * 28, 6 * 28)), (24, 15)
 CheckpointSize = tuple[int, tuple[int, int, int]]
 
 
-def time_mpi_job(trial: Trial, size: CheckpointSize, product_library: str = "native", mode: str = "collective") -> None:
-    library, _, component = (product_library if trial.is_product else trial.system).partition("-")
+def time_mpi_job(
+    trial: Trial,
+    size: CheckpointSize,
+    product_library: str = "native",
+    mode: str = "collective",
+    rank_counts: tuple[int, int] = (WRITER_COUNT, READER_COUNT),
+    fields_path: Path | None = None,
+) -> None:
+    system = product_library if trial.is_product else trial.system
+    if system.endswith("-compressed"):
+        system, mode = system.removesuffix("-compressed"), "compressed"
+    library, _, component = system.partition("-")
     launcher, name, variables = "mpirun", str(trial.directory / "data"), []
     if library == "adios2":
         launcher = trial.options.adios2_prefix / "bin/mpirun"
@@ -45,9 +62,11 @@ def time_mpi_job(trial: Trial, size: CheckpointSize, product_library: str = "nat
         "OMPI_MCA_pml": "ob1",
         "OMPI_MCA_btl": "self,vader",
         "OMPI_MCA_oob_tcp_if_include": "lo",
+        "FIELDS_PATH": str(fields_path),
     }
-    program, (variable_count, shape) = trial.get_program("adios2" if library == "adios2" else "mpi"), size
-    for operation, rank_count in [("write", WRITER_COUNT), ("read", READER_COUNT)]:
+    program = trial.get_program("adios2" if library == "adios2" else "mpi", uses_fields=fields_path is not None)
+    variable_count, shape = size
+    for operation, rank_count in zip(("write", "read"), rank_counts, strict=True):
         trial.evict_peer_files()
         command = [
             launcher,
@@ -64,6 +83,23 @@ def time_mpi_job(trial: Trial, size: CheckpointSize, product_library: str = "nat
         ]
         output = run_command(*command, library, operation, name, mode, variable_count, *shape, env=environment)
         trial.figures[operation] = {"seconds": float(output)}
+
+
+def time_storm_job(trial: Trial, is_compressible: bool) -> None:
+    """Write float32 columns of the storm's fields, or of random bytes, and read them on another grid of ranks."""
+    fields_path = trial.options.build_directory / ("storm" if is_compressible else "random")
+    variable_count, shape = STORM_SIZE
+    if not fields_path.exists():
+        if is_compressible:
+            write_fields(Path(__file__).parents[1] / "fields/supercell.tar.xz", fields_path)
+        else:
+            fields_path.write_bytes(HEADER.pack(1, 1, *shape) + generate_bytes(math.prod(shape) * ELEMENT_BYTES))
+    time_mpi_job(trial, STORM_SIZE, rank_counts=STORM_RANK_COUNTS, fields_path=fields_path)
+    if trial.is_product:
+        stored_bytes = sum(checkpoint.stored_bytes or 0 for checkpoint in trial.run.list_checkpoints())
+    else:
+        stored_bytes = sum(path.stat().st_size for path in list_paths(trial.directory))
+    trial.figures["write"]["stored_share"] = stored_bytes / (variable_count * math.prod(shape) * ELEMENT_BYTES)
 
 
 def time_fortran_job(trial: Trial, size: CheckpointSize, library: str | None = None) -> None:

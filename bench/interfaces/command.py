@@ -5,7 +5,8 @@ Times are medians of alternating runs, and per call if `count` exceeds 1. CPU ti
 and the mount.
 
 Each case has a new local pool. A peer stores one copy without parity. Its writes include fsync, and its files are
-evicted from the page cache before each read. Its inodes and directory entries stay cached.
+evicted from the page cache before each read. Its inodes and directory entries stay cached. A `-compressed` peer
+shuffles the bytes, and uses its fastest level: of zstd in ADIOS2, and of deflate in HDF5.
 
 Needs `epochstore` on PATH, the Python package with its extra `test`, Open MPI, gfortran, /dev/fuse, and pkg-config
 entries for epochstore, hdf5-openmpi, pnetcdf and netcdf-fortran. nccopy and the Python packages adios2 and icechunk
@@ -44,7 +45,9 @@ from harness.pool import LocalPool
 def is_peer_available(options: argparse.Namespace, peer: str) -> bool:
     if peer in ("icechunk", "adios2-python"):
         return importlib.util.find_spec(peer.removesuffix("-python")) is not None
-    return {"adios2": options.adios2_prefix, "nccopy": shutil.which("nccopy")}.get(peer, True) is not None
+    if peer.startswith("adios2"):
+        return options.adios2_prefix is not None
+    return peer != "nccopy" or shutil.which("nccopy") is not None
 
 
 def run_case(
@@ -74,11 +77,18 @@ def summarize_operation(results: dict[str, list[dict[str, Any]]], operation: str
         system: {key: statistics.median(trial[operation][key] for trial in trials) for key in trials[0][operation]}
         for system, trials in results.items()
     }
-    product, samples = medians.pop(PRODUCT), [trial[operation]["seconds"] for trial in results[PRODUCT]]
+    samples = {system: [trial[operation]["seconds"] for trial in trials] for system, trials in results.items()}
+    stored_shares = {
+        system: figures["stored_share"] for system, figures in medians.items() if "stored_share" in figures
+    }
+    product = medians.pop(PRODUCT)
     peer_name = min(medians, key=lambda system: medians[system]["seconds"])
     peer = medians.pop(peer_name)
     summary = {"seconds": product["seconds"], "peer": peer_name, "peer_seconds": peer["seconds"]}
-    summary |= {"ratio": product["seconds"] / peer["seconds"], "seconds_range": [min(samples), max(samples)]}
+    summary["ratio"] = product["seconds"] / peer["seconds"]
+    summary["seconds_ranges"] = {system: [min(seconds), max(seconds)] for system, seconds in samples.items()}
+    if stored_shares:
+        summary["stored_shares"] = stored_shares
     if "cpu_seconds" in product:
         summary |= {
             "cpu_seconds": product["cpu_seconds"],

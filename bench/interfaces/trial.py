@@ -32,7 +32,7 @@ def run_command(*command: object, **options: Any) -> str:
 
 
 @cache
-def build_program(kind: str, build_directory: Path, adios2_prefix: Path | None) -> Path:
+def build_program(kind: str, build_directory: Path, adios2_prefix: Path | None, uses_fields: bool) -> Path:
     """Compile the program of `kind`, which is "mpi", "adios2" or "fortran"."""
     source_directory, job_path = Path(query_pkg_config("--variable=sourcedir")), Path(__file__).with_name("job.c")
     if kind == "adios2":
@@ -50,8 +50,9 @@ def build_program(kind: str, build_directory: Path, adios2_prefix: Path | None) 
     else:
         flags = get_link_flags("--keep-system-cflags", "netcdf-fortran")
         command = ["gfortran", source_directory / "epochstore.F90", job_path.with_suffix(".f90"), *flags]
-    run_command(*command, "-O2", "-o", kind, cwd=build_directory)
-    return build_directory / kind
+    name, definitions = (f"{kind}-fields", ["-DUSE_FIELDS"]) if uses_fields else (kind, [])
+    run_command(*command, *definitions, "-O2", "-o", name, cwd=build_directory)
+    return build_directory / name
 
 
 def list_paths(root: Path) -> list[Path]:
@@ -139,5 +140,5 @@ class Trial:
         apply_to_descriptor(os.fsync, path)
         return path
 
-    def get_program(self, kind: str) -> Path:
-        return build_program(kind, self.options.build_directory, self.options.adios2_prefix)
+    def get_program(self, kind: str, uses_fields: bool = False) -> Path:
+        return build_program(kind, self.options.build_directory, self.options.adios2_prefix, uses_fields)

@@ -8,6 +8,8 @@ import struct
 from pathlib import Path
 
 ELEMENT_BYTES = 4
+# The counts of times, fields, levels, rows and columns.
+HEADER = struct.Struct("<5q")
 
 
 def write_fields(input_directory: Path, output_path: Path) -> None:
@@ -25,7 +27,7 @@ def write_fields(input_directory: Path, output_path: Path) -> None:
         raise RuntimeError(f"no index.json below {input_directory} lists a float32 variable with 3 dimensions")
     level_count, row_count, column_count = map(min, zip(*(volume["shape"] for volume in volumes), strict=True))
     with output_path.open("wb") as output:
-        output.write(struct.pack("<5q", len(index_paths), len(volumes), level_count, row_count, column_count))
+        output.write(HEADER.pack(len(index_paths), len(volumes), level_count, row_count, column_count))
         for index_path in index_paths:
             for volume in volumes:
                 contents = (index_path.parent / volume["file"]).read_bytes()
