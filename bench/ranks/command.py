@@ -65,6 +65,8 @@ def build_parser() -> argparse.ArgumentParser:
     add("--keep", type=int, default=0, help="count of checkpoints that retention keeps (default: all)")
     add("--idle-seconds", type=float, default=3, help="pause after each commit and restart, before memory is sampled")
     add("--readers", type=int, default=0, help="ranks that read a quarter of the previous checkpoint during each one")
+    add("--zipf-readers", action="store_true", help="those ranks choose their pieces with Zipf's distribution")
+    add("--kill-signal", choices=["SIGKILL", "SIGSTOP"], default="SIGKILL", help="the signal of --kill-at")
     add("--kill-at", type=float, metavar="FRACTION", help="kill a server at this fraction of the last checkpoint")
     add("--binary", type=Path, default=Path("epochstore"))
     add("--program", type=Path, help="the rank program, which is compiled to this path unless it exists")
@@ -171,7 +173,8 @@ def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: J
         readers = None
         if options.readers and step > 1:
             variable_count = max(1, int(options.variables * READER_VARIABLE_FRACTION))
-            job = start_job(options, servers.hosts, options.readers, variable_count=variable_count)
+            is_zipf = int(options.zipf_readers)
+            job = start_job(options, servers.hosts, options.readers, variable_count=variable_count, is_zipf=is_zipf)
             readers = jobs.enter_context(job)
             readers.run_phase("connect")
             readers.run_phase("open", step - 1)
@@ -228,7 +231,7 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
             stack.enter_context(pool.run_cluster(*cluster_arguments))
             pool.run_command("container", "create", options.container, *options.container_arguments.split())
         servers = Servers(options, hosts, pool, links)
-        if pool and options.link_fault == "silent":
+        if pool and (options.link_fault == "silent" or options.kill_signal == "SIGSTOP"):
             stack.callback(pool.kill_running_servers, [servers.victim_index])
         with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
             result: Record = {"connect_seconds": writers.run_phase("connect").maxima["seconds"]}

@@ -118,6 +118,7 @@ def start_job(
         "fields_path": options.fields_path,
         "host_link_count": options.host_links,
         "is_zero_copy": int(options.zero_copy),
+        "is_zipf": 0,
     } | overrides
     with contextlib.ExitStack() as stack:
         processes, part_count = [], len(command_prefixes)

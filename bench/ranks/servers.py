@@ -130,11 +130,11 @@ class Servers:
             self.stored_bytes_per_byte = reduced.sums["ratio"]
 
     def inject_fault(self) -> None:
-        """Apply --link-fault to the victim, or else send SIGKILL."""
+        """Apply --link-fault to the victim, or else send --kill-signal."""
         fault = self.options.link_fault
         if not (self.links and self.local_pool and fault):
             for path in self.victim_pid_paths:
-                os.kill(int(path.read_text()), signal.SIGKILL)
+                os.kill(int(path.read_text()), signal.Signals[self.options.kill_signal])
         elif fault == "slow":
             self.links.set_server_rate(self.victim_index, self.options.link_mbit / SLOW_RATE_DIVISOR)
         else:
