@@ -54,7 +54,7 @@ fn compute_snapshot_epoch(model: DiscardedCheckpoints, checkpoint: u32) -> Epoch
 fn build_index(model: DiscardedCheckpoints, scope: StripeScope, members: &[ServerId]) -> Result<GroupIndex> {
     let (mut index, mut cursor, mut retention) =
         (GroupIndex::default(), ArchiveCursor::default(), Retention::default());
-    let shape = StripeShape { payload_bytes: UNIT_BYTES, data_count: model.width - PARITY_FRAGMENT_COUNT as u8 };
+    let shape = StripeShape { payload_bytes: UNIT_BYTES, data_count: model.width - PARITY_COUNT_MIN as u8, parity_count: 2 };
     let unit_seconds = f64::from(DiscardedCheckpoints::DURATION_SECONDS) / f64::from(DiscardedCheckpoints::UNIT_COUNT);
     for checkpoint in 0..model.checkpoint_count {
         let (object, pin) = (ObjectId(checkpoint.into()), compute_snapshot_epoch(model, checkpoint));

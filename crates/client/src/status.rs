@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT,
+    CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PARITY_COUNT_MIN,
     PoolMap, PoolReply, PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus,
     SlowEvidence, StorageStatus, TargetSpace,
 };
@@ -335,7 +335,7 @@ fn aggregate_status(
     status.unserved_group_count = status.group_count.saturating_sub(groups.len());
     status.add_groups(groups.values().copied(), records);
     let missing_count_max = groups.values().map(|group| group.missing_fragment_count_max).max().unwrap_or(0);
-    status.has_unreadable_stripes = usize::from(missing_count_max) > PARITY_FRAGMENT_COUNT;
+    status.has_unreadable_stripes = usize::from(missing_count_max) > PARITY_COUNT_MIN;
     let unfinished = groups.values().filter(|group| {
         group.degraded_stripe_count + group.misplaced_stripe_count > 0 || group.unverified_holder_count > 0
     });

@@ -20,7 +20,7 @@ const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 /// The virtual time of one round, so that timers such as the one that drops finished decisions run.
 const ROUND_DURATION: Duration = Duration::from_millis(4);
 const GENERATION: Generation = Generation(UNIX_TIME.as_secs() as u32);
-const SHAPE: StripeShape = StripeShape { payload_bytes: 1 << 20, data_count: 16 };
+const SHAPE: StripeShape = StripeShape { payload_bytes: 1 << 20, data_count: 16, parity_count: 2 };
 
 #[derive(Default)]
 struct Costs {

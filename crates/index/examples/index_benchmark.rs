@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use epochstore_index::GroupIndex;
-use epochstore_protocol::{ChunkRegion, Epoch};
+use epochstore_protocol::{Redundancy, ChunkRegion, Epoch};
 use fixtures::*;
 use rand::prelude::*;
 
@@ -116,7 +116,7 @@ fn build_without_history(epoch: Epoch, draw_region: DrawRegion) -> Driver {
     while driver.last_epoch < epoch {
         (0..1000).for_each(|_| _ = driver.write(&[draw_region(&mut rng)]));
         driver.set_retention(driver.last_epoch, &[]);
-        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 16) {
+        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::DEFAULT) {
             driver.index.apply_retention(&step);
         }
     }

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochstore_protocol::{
+use epochstore_protocol::{Redundancy, 
     CommitId, ContainerId, ContainerUsage, Epoch, FragmentId, Mutation, Query, QueryResult, Result, Retention,
     ServerId, StripeId, StripeLocation, ValueKey,
 };
 
 use crate::container::Container;
+use crate::holder_lists::HolderList;
 use crate::intent::{Intent, QueryScope, UpdatePriority};
 use crate::piece::LAST_EPOCH;
 use crate::records::{
@@ -268,7 +269,7 @@ impl GroupIndex {
         &self,
         container: ContainerId,
         retention: &Retention,
-        data_count_max: u8,
+        redundancy: Redundancy,
     ) -> Option<RetentionStep> {
         let state = self.containers.get(&container)?;
         let mut retention = retention.clone();
@@ -283,8 +284,8 @@ impl GroupIndex {
             let first_needed_epoch = tombstone_epochs.fold(intent.proposal, Epoch::min);
             retention.horizon = retention.horizon.min(Epoch(first_needed_epoch.0.saturating_sub(1)));
         }
-        let has_work = state.has_retention_work(&self.restrict_retention(container, &retention), data_count_max);
-        has_work.then_some(RetentionStep { container, retention, data_count_max })
+        let has_work = state.has_retention_work(&self.restrict_retention(container, &retention), redundancy);
+        has_work.then_some(RetentionStep { container, retention, redundancy })
     }
 
     /// Applies a step, in a few milliseconds. A step with an older retention only continues the outstanding work.
@@ -293,7 +294,7 @@ impl GroupIndex {
         if !self.containers.contains_key(&step.container) {
             return Vec::new();
         }
-        self.modify_container(step.container, |state| state.apply_retention(retention, step.data_count_max))
+        self.modify_container(step.container, |state| state.apply_retention(retention, step.redundancy))
     }
 
     /// Continues the search at `cursor` for a bounded time, and returns the step to log next, if it found one.
@@ -359,12 +360,12 @@ impl GroupIndex {
         holders.and_then(|holders| holders.get(usize::from(fragment.index))) == Some(&holder)
     }
 
-    /// Returns the holder lists, each with its container and stripe count. There are few, however many stripes. A list
+    /// Returns the holder lists, each with its container. There are few, however many stripes. A list
     /// appears twice if only some of its stripes are archived.
-    pub fn iter_holder_lists(&self) -> impl Iterator<Item = (ContainerId, &[ServerId], u64)> {
+    pub fn iter_holder_lists(&self) -> impl Iterator<Item = (ContainerId, &HolderList)> {
         self.containers.iter().flat_map(|(&id, container)| {
             let lists = container.stripes.holder_lists.iter_lists().chain(container.archive.holder_lists.iter_lists());
-            lists.map(move |(_, holders, count)| (id, holders, count))
+            lists.map(move |(_, list)| (id, list))
         })
     }
 
@@ -374,7 +375,7 @@ impl GroupIndex {
         container: ContainerId,
         cursor: StripeCursor,
         limit: usize,
-        is_selected: impl FnMut(&[ServerId]) -> bool,
+        is_selected: impl FnMut(&HolderList) -> bool,
     ) -> StripePage {
         self.read_container(container, |container| container.list_stripes(cursor, limit, is_selected))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, Result, ServerId};
+use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_COUNT_MAX, PARITY_COUNT_MIN, Result, ServerId};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -11,27 +11,55 @@ use crate::consistency::ensure_consistent;
 use crate::records::HolderChange;
 use crate::slab::Slab;
 
+/// Follows the holders of an encoded list whose stripes have a third parity. No server has this id.
+const THIRD_PARITY_MARKER: ServerId = ServerId(u32::MAX);
+
+/// The holders that some stripes share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct HolderList {
-    holders: Arc<[ServerId]>,
-    #[serde(skip)]
-    stripe_count: u64,
+#[serde(from = "Vec<ServerId>", into = "Vec<ServerId>")]
+pub struct HolderList {
+    /// By fragment index.
+    pub holders: Arc<[ServerId]>,
+    /// The parity count of each of the stripes.
+    pub parity_count: u8,
+    /// The count of the stripes.
+    pub stripe_count: u64,
+}
+
+impl From<Vec<ServerId>> for HolderList {
+    fn from(mut holders: Vec<ServerId>) -> Self {
+        let has_marker = holders.pop_if(|last| *last == THIRD_PARITY_MARKER).is_some();
+        Self { holders: holders.into(), parity_count: PARITY_COUNT_MIN as u8 + u8::from(has_marker), stripe_count: 0 }
+    }
+}
+
+impl From<HolderList> for Vec<ServerId> {
+    fn from(list: HolderList) -> Self {
+        let marker = (usize::from(list.parity_count) > PARITY_COUNT_MIN).then_some(THIRD_PARITY_MARKER);
+        list.holders.iter().copied().chain(marker).collect()
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HolderLists {
     slab: Slab<HolderList>,
+    /// A table for each parity count.
     #[serde(skip)]
-    slots: BTreeMap<Arc<[ServerId]>, u32>,
+    slots: [BTreeMap<Arc<[ServerId]>, u32>; PARITY_COUNT_MAX - PARITY_COUNT_MIN + 1],
+}
+
+fn get_table_index(parity_count: u8) -> usize {
+    usize::from(parity_count) - PARITY_COUNT_MIN
 }
 
 impl HolderLists {
-    /// Returns the slot of `holders`, and counts one more stripe for it.
-    pub fn acquire_list(&mut self, holders: &[ServerId]) -> u32 {
-        let slot = self.slots.get(holders).copied().unwrap_or_else(|| {
+    /// Returns the slot of `holders`, and counts one more stripe for it. `parity_count` is that of a valid shape.
+    pub fn acquire_list(&mut self, holders: &[ServerId], parity_count: u8) -> u32 {
+        let slots = &mut self.slots[get_table_index(parity_count)];
+        let slot = slots.get(holders).copied().unwrap_or_else(|| {
             let holders = Arc::<[ServerId]>::from(holders);
-            let slot = self.slab.insert(HolderList { holders: holders.clone(), stripe_count: 0 });
-            self.slots.insert(holders, slot);
+            let slot = self.slab.insert(HolderList { holders: holders.clone(), parity_count, stripe_count: 0 });
+            slots.insert(holders, slot);
             slot
         });
         self.slab[slot].stripe_count += 1;
@@ -42,7 +70,7 @@ impl HolderLists {
         let list = &mut self.slab[slot];
         list.stripe_count -= 1;
         if list.stripe_count == 0 {
-            self.slots.remove(&list.holders);
+            self.slots[get_table_index(list.parity_count)].remove(&list.holders);
             self.slab.remove(slot);
         }
     }
@@ -53,16 +81,15 @@ impl HolderLists {
         let (index, mut holders) = (usize::from(change.fragment.index), self.get_holders(*slot).to_vec());
         if holders.get(index) == Some(&change.old_holder) && !holders.contains(&change.new_holder) {
             holders[index] = change.new_holder;
-            let old_slot = std::mem::replace(slot, self.acquire_list(&holders));
-            self.release_list(old_slot);
+            let new_slot = self.acquire_list(&holders, self.get_parity_count(*slot));
+self.release_list(std::mem::replace(slot, new_slot));
         }
         holders.get(index) == Some(&change.new_holder)
     }
 
     /// Checks that each list can be that of a stripe with fragments.
     pub fn validate_widths(&self) -> Result<()> {
-        let widths = PARITY_FRAGMENT_COUNT + 1..=MEMBER_COUNT_MAX;
-        let is_valid = |list: &HolderList| widths.contains(&list.holders.len()) && list.holders.iter().all_unique();
+        let is_valid = |list: &HolderList| (usize::from(list.parity_count) + 1..=MEMBER_COUNT_MAX).contains(&list.holders.len()) && list.holders.iter().all_unique();
         ensure_consistent(self.slab.iter_from(0).all(|(_, list)| is_valid(list)), "a holder list fits no stripe")
     }
 
@@ -70,13 +97,13 @@ impl HolderLists {
         &self.slab[slot].holders
     }
 
-    /// Returns the slot, holders and stripe count of each list, in ascending slot order. It omits the empty list,
-    /// which is that of inline stripes.
-    pub fn iter_lists(&self) -> impl Iterator<Item = (u32, &[ServerId], u64)> {
-        self.slab
-            .iter_from(0)
-            .filter(|(_, list)| !list.holders.is_empty())
-            .map(|(slot, list)| (slot, &list.holders[..], list.stripe_count))
+    pub fn get_parity_count(&self, slot: u32) -> u8 {
+        self.slab[slot].parity_count
+    }
+
+    /// Returns each list with its slot, in ascending slot order. It omits the empty list, which is that of inline stripes.
+    pub fn iter_lists(&self) -> impl Iterator<Item = (u32, &HolderList)> {
+        self.slab.iter_from(0).filter(|(_, list)| !list.holders.is_empty())
     }
 
     /// Rebuilds what an image omits, from the list slot of each stripe.
@@ -84,7 +111,7 @@ impl HolderLists {
         let is_complete = references.all(|slot| self.slab.get_mut(slot).map(|list| list.stripe_count += 1).is_some());
         ensure_consistent(is_complete, "a stripe's holder list is missing")?;
         self.slab.iter_from(0).try_for_each(|(slot, list)| {
-            let is_distinct = self.slots.insert(list.holders.clone(), slot).is_none();
+            let is_distinct = self.slots[get_table_index(list.parity_count)].insert(list.holders.clone(), slot).is_none();
             ensure_consistent(is_distinct && list.stripe_count > 0, "a holder list is repeated or unused")
         })
     }

@@ -54,6 +54,7 @@ mod view_cache;
 mod waste;
 
 pub use group_index::GroupIndex;
+pub use holder_lists::HolderList;
 pub use intent::UpdatePriority;
 pub use records::{
     ArchiveCursor, ArchiveStep, HolderChange, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap,

@@ -1,7 +1,7 @@
 //! The records of background work: what a leader plans, and what its log then stores.
 
 use bytes::Bytes;
-use epochstore_protocol::{
+use epochstore_protocol::{Redundancy, 
     ChunkRegion, ContainerId, Epoch, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId, Span,
     StripeId, StripeLocation, StripeSlice, ValueKey,
 };
@@ -19,8 +19,8 @@ pub struct RetentionStep {
     pub container: ContainerId,
     /// The horizon and pins. The log entry must also close the horizon.
     pub retention: Retention,
-    /// The data fragment count of a full-width stripe, given the container's redundancy and the group's members.
-    pub data_count_max: u8,
+    /// The fragment counts of a full-width stripe, given the container's redundancy and the group's members.
+    pub redundancy: Redundancy,
 }
 
 /// Moves values of one dkey that a punch has ended, and that only pins retain, to a section of the archive.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use epochstore_protocol::{ContainerId, ContainerUsage, Epoch, Retention, StripeLocation, Threshold, define_threshold};
+use epochstore_protocol::{Redundancy, MEMBER_COUNT_MAX, ContainerId, ContainerUsage, Epoch, Retention, StripeLocation, Threshold, define_threshold};
 
 use crate::bounds::Bounds;
 use crate::container::Container;
@@ -16,7 +16,6 @@ use crate::expiry::{Expiry, PunchScope, Subject, Sweep};
 use crate::piece::{Filter, Footprint, LAST_EPOCH};
 use crate::stripe::ExtentRef;
 use crate::value_table::Version;
-use crate::waste::clamp_data_count;
 
 /// The count of entries that one step examines.
 const STEP_ENTRY_COUNT: Threshold<usize> = define_threshold!(2048, 2..=16);
@@ -26,23 +25,23 @@ const SWEEP_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 const ESTIMATE_ENTRY_COUNT_MAX: usize = 1 << 18;
 
 impl Container {
-    pub fn has_retention_work(&self, retention: &Retention, data_count_max: u8) -> bool {
+    pub fn has_retention_work(&self, retention: &Retention, redundancy: Redundancy) -> bool {
         let first_epoch = Epoch(self.retention.horizon.0.saturating_add(1));
         let has_new_work = || {
             self.iter_removed_pins(retention).next().is_some()
                 || self.find_horizon_work(first_epoch).is_some_and(|epoch| epoch <= retention.horizon)
         };
         self.has_unfinished_step()
-            || clamp_data_count(data_count_max) != self.stripes.waste.get_data_count_max()
+            || redundancy.limit_width(MEMBER_COUNT_MAX) != self.stripes.waste.get_redundancy()
             || (retention.version >= self.retention.version && has_new_work())
     }
 
-    pub fn apply_retention(&mut self, retention: Retention, data_count_max: u8) -> Vec<StripeLocation> {
+    pub fn apply_retention(&mut self, retention: Retention, redundancy: Redundancy) -> Vec<StripeLocation> {
         if retention.version >= self.retention.version {
             self.adopt_retention(retention);
         }
-        if clamp_data_count(data_count_max) != self.stripes.waste.get_data_count_max() {
-            self.stripes.set_data_count_max(data_count_max);
+        if redundancy.limit_width(MEMBER_COUNT_MAX) != self.stripes.waste.get_redundancy() {
+            self.stripes.set_redundancy(redundancy);
         }
         let mut examined_count = 0;
         while !STEP_ENTRY_COUNT.is_reached_by(examined_count) {

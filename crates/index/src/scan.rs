@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use epochstore_protocol::{ServerId, StripeId, StripeLocation, Threshold, define_threshold};
 
 use crate::container::Container;
+use crate::holder_lists::HolderList;
 use crate::records::{StripeCursor, StripePage};
 
 /// Upper bound of the stripes that one page of a scan examines.
@@ -31,10 +32,10 @@ impl Container {
         &self,
         mut cursor: StripeCursor,
         limit: usize,
-        mut is_selected: impl FnMut(&[ServerId]) -> bool,
+        mut is_selected: impl FnMut(&HolderList) -> bool,
     ) -> StripePage {
         let [table_lists, archive_lists] = [&self.stripes.holder_lists, &self.archive.holder_lists].map(|lists| {
-            Vec::from_iter(lists.iter_lists().filter(|(_, holders, _)| is_selected(holders)).map(|(slot, ..)| slot))
+            Vec::from_iter(lists.iter_lists().filter(|(_, list)| is_selected(list)).map(|(slot, ..)| slot))
         });
         let (mut stripes, mut examined_count) = (Vec::new(), 0);
         let mut is_page_full = |stripe_count: usize| {

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use epochstore_protocol::{Epoch, StripeId, StripeShape};
+use epochstore_protocol::{Redundancy, Epoch, StripeId, StripeShape};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bounds::Bounds;
@@ -120,7 +120,7 @@ pub struct Stripe {
     pub epoch: Epoch,
     pub extents: ExtentList,
     pub payload_bytes: u32,
-    pub data_count: u8,
+    pub redundancy: Redundancy,
     pub holder_list: u32,
     /// The sum over `extents`.
     #[serde(skip)]
@@ -135,7 +135,7 @@ const _: () = assert!(size_of::<Option<Stripe>>() == 80);
 
 impl Stripe {
     pub fn get_shape(&self) -> StripeShape {
-        StripeShape { payload_bytes: self.payload_bytes, data_count: self.data_count }
+        self.redundancy.create_shape(self.payload_bytes)
     }
 
     pub fn estimate_extent_memory_bytes(&self) -> usize {

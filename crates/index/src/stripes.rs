@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use epochstore_protocol::{ChunkRegion, Epoch, Extent, InlineStripe, Result, ServerId, StripeId, StripeLocation};
+use epochstore_protocol::{Redundancy, ChunkRegion, Epoch, Extent, InlineStripe, Result, ServerId, StripeId, StripeLocation};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -104,8 +104,8 @@ impl StripeTable {
             epoch: Epoch::ZERO,
             extents: ExtentList::Many(Vec::new()),
             payload_bytes: location.shape.payload_bytes,
-            data_count: location.shape.data_count,
-            holder_list: self.holder_lists.acquire_list(&location.holders),
+            redundancy: location.shape.get_redundancy(),
+            holder_list: self.holder_lists.acquire_list(&location.holders, location.shape.parity_count),
             live_bytes: 0,
             is_held: true,
             origin,
@@ -190,8 +190,8 @@ impl StripeTable {
     }
 
     /// Classifies every stripe again, against another full width.
-    pub fn set_data_count_max(&mut self, data_count_max: u8) {
-        self.waste = WasteTracker::new(data_count_max);
+    pub fn set_redundancy(&mut self, redundancy: Redundancy) {
+        self.waste = WasteTracker::new(redundancy);
         self.slab.iter_from(0).for_each(|(slot, stripe)| self.waste.add_stripe(slot, stripe));
     }
 
@@ -260,19 +260,21 @@ impl StripeTable {
     /// `inline_stripes` are in ascending slot order.
     pub fn finish_restore(&mut self, inline_stripes: Vec<InlineStripe>) -> Result<()> {
         let mut inline_stripes = inline_stripes.into_iter();
-        self.waste = WasteTracker::new(self.waste.get_data_count_max());
+        self.waste = WasteTracker::new(self.waste.get_redundancy());
         self.holder_lists.restore(self.slab.iter_from(0).map(|(_, stripe)| stripe.holder_list))?;
         self.slots = HashTable::with_capacity(self.get_stripe_count());
         let mut checked_lists = std::collections::BTreeSet::new();
         for slot in self.slab.list_slots() {
             let stripe = &self.slab[slot];
             stripe.get_shape().validate()?;
+let has_same_parities = self.holder_lists.get_parity_count(stripe.holder_list) == stripe.redundancy.parity_count;
+ensure_consistent(has_same_parities, "a stripe and its holder list differ in their parity counts")?;
             if stripe.origin == Origin::InlineCommit {
                 let inline = inline_stripes.next().filter(|inline| inline.get_location() == self.get_location(slot));
                 let inline = inline.filter(|inline| inline.verify_payload().is_ok());
                 ensure_consistent(inline.is_some(), "the payload of an inline stripe is missing or corrupt")?;
                 inline.into_iter().for_each(|inline| self.inline.insert_stripe(slot, inline));
-            } else if checked_lists.insert((stripe.holder_list, stripe.data_count)) {
+            } else if checked_lists.insert((stripe.holder_list, stripe.redundancy)) {
                 validate_location(&self.get_location(slot))?;
             }
             ensure_consistent(self.find_slot(stripe.id).is_none(), "a stripe id is repeated")?;

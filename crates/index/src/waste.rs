@@ -15,7 +15,7 @@
 
 use std::collections::BTreeSet;
 
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, FRAGMENT_BYTES_MAX, PARITY_FRAGMENT_COUNT, StripeShape};
+use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, FRAGMENT_BYTES_MAX, MEMBER_COUNT_MAX, Redundancy, StripeShape};
 use serde::{Deserialize, Serialize};
 
 use crate::rewrite::is_full_rewrite;
@@ -38,7 +38,8 @@ struct Tier {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WasteTracker {
-    data_count_max: u8,
+    /// That of a full-width stripe.
+    redundancy: Redundancy,
     #[serde(skip)]
     tiers: [Tier; TIER_DIVISORS.len()],
     #[serde(skip)]
@@ -53,7 +54,7 @@ pub struct WasteTracker {
 
 impl Default for WasteTracker {
     fn default() -> Self {
-        Self::new(DATA_FRAGMENT_COUNT_MAX as u8)
+        Self::new(Redundancy::DEFAULT)
     }
 }
 
@@ -71,9 +72,9 @@ fn is_intact_full_rewrite(stripe: &Stripe) -> bool {
 }
 
 impl WasteTracker {
-    pub fn new(data_count_max: u8) -> Self {
+    pub fn new(redundancy: Redundancy) -> Self {
         Self {
-            data_count_max: clamp_data_count(data_count_max),
+            redundancy: redundancy.limit_width(MEMBER_COUNT_MAX),
             tiers: Default::default(),
             inline_tier: Tier::default(),
             narrow_value_tier: Tier::default(),
@@ -82,8 +83,12 @@ impl WasteTracker {
         }
     }
 
+    pub fn get_redundancy(&self) -> Redundancy {
+self.redundancy
+}
+
     pub fn get_data_count_max(&self) -> u8 {
-        self.data_count_max
+        self.redundancy.data_count
     }
 
     pub fn add_stripe(&mut self, slot: u32, stripe: &Stripe) {
@@ -122,12 +127,12 @@ impl WasteTracker {
 
     /// Returns whether `stripe` is below the full width and in a tier. Logged archive steps replay through this.
     pub fn is_worth_widening(&self, stripe: &Stripe) -> bool {
-        stripe.data_count < self.data_count_max && !is_intact_full_rewrite(stripe) && self.find_tier(stripe).is_some()
+        stripe.redundancy.data_count < self.redundancy.data_count && !is_intact_full_rewrite(stripe) && self.find_tier(stripe).is_some()
     }
 
     /// Returns whether a stripe with `shape` is below the full width, and in a tier even without dead bytes.
     pub fn is_narrow(&self, shape: StripeShape) -> bool {
-        shape.data_count < self.data_count_max && self.find_shape_tier(shape, shape.payload_bytes).is_some()
+        shape.data_count < self.redundancy.data_count && self.find_shape_tier(shape, shape.payload_bytes).is_some()
     }
 
     /// Returns the epoch and slot of the first stripe, from `first_epoch` on, that is widened alone.
@@ -154,7 +159,7 @@ impl WasteTracker {
 
     /// Returns the bytes of the fragments of full-width stripes with `live_bytes`.
     pub fn get_ideal_bytes(&self, live_bytes: u64) -> u64 {
-        live_bytes + live_bytes * PARITY_FRAGMENT_COUNT as u64 / u64::from(self.data_count_max)
+        live_bytes + live_bytes * u64::from(self.redundancy.parity_count) / u64::from(self.redundancy.data_count)
     }
 
     /// Returns the stripe's tier and excess.
@@ -171,8 +176,8 @@ impl WasteTracker {
             return Some((&mut self.narrow_value_tier, 0));
         }
         // The width may have grown since the rewrite.
-        let is_final = stripe.data_count >= self.data_count_max
-            || is_full_rewrite(stripe.payload_bytes, stripe.extents.len(), self.data_count_max);
+        let is_final = stripe.redundancy.data_count >= self.redundancy.data_count
+            || is_full_rewrite(stripe.payload_bytes, stripe.extents.len(), self.redundancy.data_count);
         if is_intact_full_rewrite(stripe) && is_final {
             return None;
         }

@@ -49,7 +49,7 @@ fn build_update(stripes: Vec<NewStripe>, mutation: Mutation) -> IndexUpdate {
 fn build_write(sequence: u32, regions: impl IntoIterator<Item = ChunkRegion>) -> IndexUpdate {
     let id = StripeId { generation: Generation(1), client: 1, sequence };
     let receipts = (0..18).map(|server| ServerInstance { server: ServerId(server), incarnation: Incarnation(1) });
-    let shape = StripeShape { payload_bytes: 1 << 20, data_count: 16 };
+    let shape = StripeShape { payload_bytes: 1 << 20, data_count: 16, parity_count: 2 };
     let extents = regions.into_iter().map(|region| Extent::new(CONTAINER, OBJECT, region, id, 0)).collect();
     let mutation = Mutation::WriteExtents { object: OBJECT, validated_epoch: Epoch::ZERO, extents };
     build_update(vec![NewStripe { id, shape, receipts: receipts.collect() }], mutation)
@@ -71,7 +71,7 @@ fn build_archived_checkpoint() -> GroupIndex {
             |index| ServerInstance { server: ServerId((number + index) % 18), incarnation: Incarnation(1) };
         let stripe = NewStripe {
             id,
-            shape: StripeShape { payload_bytes: 4 << 20, data_count: 16 },
+            shape: StripeShape { payload_bytes: 4 << 20, data_count: 16, parity_count: 2 },
             receipts: (0..18).map(make_receipt).collect(),
         };
         let key = ValueKey { object: OBJECT, dkey: vec![1; 5].into(), akey: encode(&(!client, sequence)).into() };
@@ -82,7 +82,7 @@ fn build_archived_checkpoint() -> GroupIndex {
     }
     let retention = Retention { version: CatalogVersion(1), horizon: epoch.add_ticks(1), pins: vec![epoch] };
     index.apply_update(&build_update(Vec::new(), Mutation::PunchObject(OBJECT)), retention.horizon);
-    while let Some(step) = index.plan_retention(CONTAINER, &retention, 16) {
+    while let Some(step) = index.plan_retention(CONTAINER, &retention, Redundancy::DEFAULT) {
         index.apply_retention(&step);
     }
     index.apply_archiving(&index.plan_archiving(CONTAINER, &mut ArchiveCursor::default()).unwrap());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_group::{LeaderView, MaintenanceCommand};
-use epochstore_index::StripeCursor;
+use epochstore_index::{StripeCursor, HolderList};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, Error, FragmentId, FragmentRequest, GroupId, Response, Result, ServerId, ServerInstance,
@@ -166,7 +166,7 @@ impl Context {
     pub fn scan_stripes<'a>(
         &'a self,
         group: GroupId,
-        is_selected: impl Fn(&[ServerId]) -> bool + Copy + Send + 'a,
+        is_selected: impl Fn(&HolderList) -> bool + Copy + Send + 'a,
     ) -> impl Stream<Item = Result<(StripeScope, Vec<StripeLocation>)>> + Send + 'a {
         let read_page = move |(mut containers, cursor): (Vec<ContainerId>, StripeCursor)| async move {
             let Some(&container) = containers.last() else { return Ok(None) };

@@ -81,7 +81,7 @@ impl GroupServers {
             return None;
         }
         let mut servers: BTreeSet<_> = members.iter().copied().collect();
-        servers.extend(view.index.iter_holder_lists().flat_map(|(_, holders, _)| holders));
+        servers.extend(view.index.iter_holder_lists().flat_map(|(_, list)| list.holders.iter()));
         Some(Self { placement, group, servers })
     }
 
@@ -115,6 +115,6 @@ impl GroupServers {
 
     /// Returns whether the index names a holder that was unknown here: a member under a map that this server skipped.
     pub fn has_new_holder(&self, view: LeaderView<'_>) -> bool {
-        view.index.iter_holder_lists().flat_map(|(_, holders, _)| holders).any(|holder| !self.servers.contains(holder))
+        view.index.iter_holder_lists().flat_map(|(_, list)| list.holders.iter()).any(|holder| !self.servers.contains(holder))
     }
 }

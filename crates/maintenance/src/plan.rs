@@ -2,7 +2,7 @@
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    FragmentMove, GroupId, PARITY_FRAGMENT_COUNT, PoolMap, ServerEntry, ServerId, StripeLocation,
+    FragmentMove, GroupId, Redundancy, DATA_FRAGMENT_COUNT_MAX, PoolMap, ServerEntry, ServerId, StripeLocation,
 };
 
 /// The work that gives a stripe full redundancy on the group's members.
@@ -13,10 +13,8 @@ pub enum RepairPlan {
     /// Store these fragments, then log the relocations.
     Move(Vec<FragmentMove>),
     /// The stripe is wider than the group. Rewrite its live bytes into narrower stripes.
-    Rewrite {
-        /// The data fragment count that the members allow.
-        data_count_max: u8,
-    },
+    /// The members allow this redundancy, which has the stripe's parity count.
+    Rewrite(Redundancy),
     /// Too few fragments are readable, or too few members are up. Nothing can be done until servers return.
     Blocked,
 }
@@ -42,14 +40,15 @@ pub fn plan_repair(
     stripe: &StripeLocation,
     damaged_holders: &[ServerId],
 ) -> RepairPlan {
-    let (map, layout) = (placement.get_map(), placement.get_layout(group));
+    let (map, parity_count) = (placement.get_map(), stripe.shape.parity_count);
+let layout = placement.get_layout(group).adapt_to_parity_count(parity_count);
     let unreadable_count = count_unreadable_fragments(map, &stripe.holders, damaged_holders);
-    if unreadable_count > PARITY_FRAGMENT_COUNT || layout.members.len() <= PARITY_FRAGMENT_COUNT {
+    if unreadable_count > parity_count.into() || layout.get_stripe_width_max() <= parity_count.into() {
         return RepairPlan::Blocked;
     }
     // A slow member may lack the space for a fragment.
     let is_usable =
-        |&member: &ServerId| !layout.is_avoided(member) || layout.get_stripe_width_max() <= PARITY_FRAGMENT_COUNT;
+        |&member: &ServerId| !layout.is_avoided(member);
     let mut holders = stripe.holders.clone();
     let mut moves = Vec::new();
     for (index, &holder) in (0..).zip(&stripe.holders) {
@@ -62,9 +61,7 @@ pub fn plan_repair(
             }
         };
         let Some(destination) = destination else {
-            return RepairPlan::Rewrite {
-                data_count_max: (layout.get_stripe_width_max() - PARITY_FRAGMENT_COUNT) as u8,
-            };
+            return RepairPlan::Rewrite(layout.limit_redundancy(Redundancy::new(DATA_FRAGMENT_COUNT_MAX as u8, parity_count)));
         };
         holders[usize::from(index)] = destination;
         moves.push(FragmentMove { index, destination });
@@ -99,7 +96,7 @@ pub(crate) mod tests {
 
     pub(crate) fn create_stripe(server_count: u32, data_count: u8) -> StripeLocation {
         let id = StripeId { generation: Generation(1), client: 2, sequence: 3 };
-        let shape = StripeShape { payload_bytes: 100_000, data_count };
+        let shape = StripeShape { payload_bytes: 100_000, data_count, parity_count: 2 };
         let placement = create_placement(server_count, &[]);
         StripeLocation {
             id,
@@ -155,7 +152,7 @@ pub(crate) mod tests {
             let placement = create_placement(8, &[(stripe.holders[0], ServerState::Slow)]);
             match plan_repair(&placement, GROUP, &stripe, &stripe.holders[..1]) {
                 RepairPlan::Move(moves) => assert!(!is_rewritten && !stripe.holders.contains(&moves[0].destination)),
-                plan => assert_eq!((is_rewritten, plan), (true, RepairPlan::Rewrite { data_count_max: 5 })),
+                plan => assert_eq!((is_rewritten, plan), (true, RepairPlan::Rewrite(Redundancy::new(5, 2)))),
             }
         }
     }
@@ -164,7 +161,7 @@ pub(crate) mod tests {
     fn a_stripe_without_a_spare_member_is_rewritten_narrower() {
         let placement = create_placement(18, &[(ServerId(1), ServerState::Down), (ServerId(2), ServerState::Excluded)]);
         let plan = plan_repair(&placement, GROUP, &create_stripe(18, 16), &[]);
-        assert_eq!(plan, RepairPlan::Rewrite { data_count_max: 14 });
+        assert_eq!(plan, RepairPlan::Rewrite(Redundancy::new(14, 2)));
     }
 
     #[test]

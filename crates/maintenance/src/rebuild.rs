@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_group::{MaintenanceCommand, Relocation};
+use epochstore_index::HolderList;
 use epochstore_protocol::{
-    ContainerId, Error, FragmentMove, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeLocation, StripeScope, Threshold,
+    ContainerId, Error, FragmentMove, Result, ServerId, StripeLocation, StripeScope, Threshold,
     define_threshold,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
@@ -130,9 +131,9 @@ impl<'a> Rebuild<'a> {
             let delays = self.list_delays(start_time);
             let count_unreadable =
                 |holders: &[_]| count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
-            let is_critical = |holders: &[ServerId]| count_unreadable(holders) == PARITY_FRAGMENT_COUNT;
-            let is_due = |holders: &[ServerId]| {
-                count_unreadable(holders) <= PARITY_FRAGMENT_COUNT
+            let is_critical = |list: &HolderList| count_unreadable(&list.holders) == list.parity_count.into();
+            let is_due = |HolderList { holders, parity_count, .. }: &HolderList| {
+                count_unreadable(holders) <= usize::from(*parity_count)
                     && holders.iter().any(|holder| !self.servers.get_members().contains(holder))
                     && delays.iter().all(|(_, server)| !holders.contains(server))
             };
@@ -203,12 +204,12 @@ impl<'a> Rebuild<'a> {
     async fn relocate_stripes(
         self,
         class: WorkClass,
-        is_selected: impl Fn(&[ServerId]) -> bool + Copy + Send,
+        is_selected: impl Fn(&HolderList) -> bool + Copy + Send,
     ) -> Result<()> {
         let group = self.group.id;
         if !self
             .context
-            .read_group(group, |view| view.index.iter_holder_lists().any(|(_, holders, _)| is_selected(holders)))?
+            .read_group(group, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))?
         {
             return Ok(());
         }
@@ -290,7 +291,7 @@ impl<'a> Rebuild<'a> {
         let placement = &self.servers.placement;
         let damaged_holders = self.group.damage.lock().get_damaged_holders(key);
         let unreadable_count = count_unreadable_fragments(placement.get_map(), &stripe.holders, &damaged_holders);
-        if class == WorkClass::Critical && unreadable_count != PARITY_FRAGMENT_COUNT {
+        if class == WorkClass::Critical && unreadable_count != stripe.shape.parity_count.into() {
             return Ok(None);
         }
         let mut relocations = Vec::new();
@@ -304,8 +305,8 @@ impl<'a> Rebuild<'a> {
                 let source_indexes = sources.map(|(index, _)| index).collect();
                 self.store_moves(scope, &stripe, source_indexes, moves, &mut relocations).await
             }
-            RepairPlan::Rewrite { data_count_max } => {
-                rewrite_stripe(self.context, class, scope, stripe.id, data_count_max).await
+            RepairPlan::Rewrite(redundancy) => {
+                rewrite_stripe(self.context, class, scope, stripe.id, redundancy).await
             }
         };
         match result {

@@ -88,18 +88,18 @@ async fn aggregate_container(context: &Context, scope: StripeScope) -> Result<bo
     Ok(true)
 }
 
-/// Moves the live bytes of `stripe` into stripes with at most `data_count_max` data fragments, which frees it.
+/// Moves the live bytes of `stripe` into stripes no wider than `redundancy`, which frees it.
 pub(crate) async fn rewrite_stripe(
     context: &Context,
     class: WorkClass,
     scope: StripeScope,
     stripe: StripeId,
-    data_count_max: u8,
+    redundancy: Redundancy,
 ) -> Result<()> {
     while let Some(plan) = context
-        .read_group(scope.group, |view| view.index.plan_stripe_rewrite(scope.container, stripe, data_count_max))??
+        .read_group(scope.group, |view| view.index.plan_stripe_rewrite(scope.container, stripe, redundancy.data_count))??
     {
-        execute_plan(context, class, scope, plan, Redundancy { data_count: data_count_max }).await?;
+        execute_plan(context, class, scope, plan, redundancy).await?;
     }
     if context.is_stripe_freed(scope, stripe) {
         return Ok(());

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_group::LeaderView;
+use epochstore_index::HolderList;
 use epochstore_placement::Placement;
-use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PARITY_FRAGMENT_COUNT, ServerId};
+use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PARITY_COUNT_MIN, ServerId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -88,7 +89,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let led_group = context.get_group(group).filter(|_| layout.get_leader() == Some(context.instance.server))?;
     // The index replicas are members, and tolerate as many losses as a stripe.
     let tolerated_domain_failure_count = placement
-        .count_tolerated_domain_failures(layout.get_regular_members().iter().copied(), PARITY_FRAGMENT_COUNT)
+        .count_tolerated_domain_failures(layout.get_regular_members().iter().copied(), PARITY_COUNT_MIN)
         as u8;
     let mut status = GroupStatus { group, tolerated_domain_failure_count, ..GroupStatus::default() };
 
@@ -106,8 +107,8 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
             status.unverified_holder_count += u32::from(view.has_witness);
             status.last_lost_container = view.last_lost_container;
-            for (_, holders, stripe_count) in view.index.iter_holder_lists() {
-                status.holders.extend(holders);
+            for (_, &HolderList { ref holders, stripe_count, .. }) in view.index.iter_holder_lists() {
+                status.holders.extend(holders.iter());
                 record_redundancy(&mut status, &placement, holders, &[], stripe_count);
                 if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {
                     status.misplaced_stripe_count += stripe_count;
@@ -129,11 +130,11 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
         unverified.iter().flatten().filter(|holder| status.holders.contains(&holder.server)).count() as u32;
     status.holders.extend(&layout.replicas);
     status.pending_delete_count += context.deletes.get_pending_count(group);
-    if usize::from(status.missing_fragment_count_max) > PARITY_FRAGMENT_COUNT {
+    if usize::from(status.missing_fragment_count_max) > PARITY_COUNT_MIN {
         let absent: Vec<_> =
             status.holders.iter().filter(|&&holder| !is_reachable(map, holder)).map(|holder| holder.0).collect();
         status.rebuild_obstacle = Some(format!(
-            "stripes lack more than {PARITY_FRAGMENT_COUNT} fragments; their absent holders are servers {absent:?}"
+            "stripes lack more than {PARITY_COUNT_MIN} fragments; their absent holders are servers {absent:?}"
         ));
     }
     Some(status)
@@ -176,7 +177,7 @@ fn record_redundancy(
     let map = placement.get_map();
     let unreadable_count = count_unreadable_fragments(map, holders, damaged_holders);
     let readable_holders = holders.iter().copied().filter(|&holder| is_readable(map, holder, damaged_holders));
-    let loss_count_max = PARITY_FRAGMENT_COUNT.saturating_sub(unreadable_count);
+    let loss_count_max = PARITY_COUNT_MIN.saturating_sub(unreadable_count);
     let domain_count = placement.count_tolerated_domain_failures(readable_holders, loss_count_max);
     status.tolerated_domain_failure_count = status.tolerated_domain_failure_count.min(domain_count as u8);
     if unreadable_count > 0 {

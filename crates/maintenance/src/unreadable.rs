@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use epochstore_index::HolderList;
 use epochstore_protocol::{
-    Epoch, GroupId, GroupReply, MapVersion, PARITY_FRAGMENT_COUNT, PoolMap, Result, ServerId, UnreadableSearch, decode,
+    Epoch, GroupId, GroupReply, MapVersion, PoolMap, Result, ServerId, UnreadableSearch, decode,
     encode,
 };
 
@@ -21,8 +22,8 @@ impl Maintenance {
         self.context.read_group(group, |view| view.check_container_not_lost(group, container))??;
         let cursor = cursor.as_deref().map(decode).transpose()?.unwrap_or_default();
         let (placement, led_group) = (self.context.get_placement(), self.context.get_group(group));
-        let is_unreadable = |holders: &[ServerId], damaged_holders: &[ServerId]| {
-            count_unreadable_fragments(placement.get_map(), holders, damaged_holders) > PARITY_FRAGMENT_COUNT
+        let is_unreadable = |holders: &[ServerId], parity_count: u8, damaged_holders: &[ServerId]| {
+            count_unreadable_fragments(placement.get_map(), holders, damaged_holders) > parity_count.into()
         };
         // The versions of the latest state end at `Epoch::MAX`, which also stands for that state.
         let count_epochs_below = |end: Epoch| epochs.partition_point(|&epoch| epoch < end || end == Epoch::MAX) as u32;
@@ -31,21 +32,21 @@ impl Maintenance {
                 (led_group.as_ref().map(|group| group.damage.lock()), DamageTable::default());
             let damage = locked_table.as_deref().unwrap_or(&empty_table);
             let is_unknown = |holder| is_inventory_unknown(placement.get_map(), damage, holder, trusted_version);
-            let may_be_unreadable = |holders: &[ServerId], damaged_holders: &[ServerId]| {
+            let may_be_unreadable = |holders: &[ServerId], parity_count: u8, damaged_holders: &[ServerId]| {
                 let unknown_holders = holders.iter().copied().filter(|&holder| is_unknown(holder));
-                is_unreadable(holders, &Vec::from_iter(unknown_holders.chain(damaged_holders.iter().copied())))
+                is_unreadable(holders, parity_count, &Vec::from_iter(unknown_holders.chain(damaged_holders.iter().copied())))
             };
             let suspects = damage.list_possibly_damaged_holders();
-            let is_selected = |holders: &[ServerId]| may_be_unreadable(holders, &suspects);
+            let is_selected = |list: &HolderList| may_be_unreadable(&list.holders, list.parity_count, &suspects);
             let page = view.index.list_stripes(container, cursor, SEARCHED_STRIPE_COUNT_MAX, is_selected);
             let mut objects = BTreeSet::new();
             for stripe in &page.stripes {
                 let damaged_holders = damage.get_damaged_holders((container, stripe.id));
-                if is_unreadable(&stripe.holders, &damaged_holders) {
+                if is_unreadable(&stripe.holders, stripe.shape.parity_count, &damaged_holders) {
                     view.index.visit_stripe_references(container, stripe.id, |object, visible| {
                         objects.insert((object, count_epochs_below(visible.start), count_epochs_below(visible.end)));
                     });
-                } else if may_be_unreadable(&stripe.holders, &damaged_holders) {
+                } else if may_be_unreadable(&stripe.holders, stripe.shape.parity_count, &damaged_holders) {
                     return GroupReply::VerificationPending { compared_stripe_count: damage.compared_stripe_count };
                 }
             }

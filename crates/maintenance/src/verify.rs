@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use epochstore_index::HolderList;
 use epochstore_protocol::{
     ContainerId, Error, FragmentId, FragmentRequest, PoolRequest, Response, Result, ServerId, StripeLocation,
     StripeScope,
@@ -33,7 +34,7 @@ pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers:
         return Ok(());
     }
     unverified.iter().for_each(|holder| group.damage.lock().begin_verification(holder.server));
-    let is_selected = |holders: &[ServerId]| unverified.iter().any(|holder| holders.contains(&holder.server));
+    let is_selected = |list: &HolderList| unverified.iter().any(|holder| list.holders.contains(&holder.server));
     let mut pages = pin!(context.scan_stripes(group.id, is_selected));
     let (mut remaining, mut outcome, mut compared_count) = (unverified.clone(), Ok(()), 0);
     while let Some((scope, stripes)) = pages.try_next().await? {

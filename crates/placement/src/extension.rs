@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, ServerId};
+use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_COUNT_MIN, ServerId};
 
 use crate::assignment::{Assignment, Role};
 use crate::domains::FaultDomains;
@@ -115,7 +115,7 @@ impl Extension<'_> {
         // A pool that survives the loss of a fault domain keeps doing so, even if one domain outgrows the others.
         let is_limit_kept = role == Role::Member
             && self.server_count > MEMBER_COUNT_MAX
-            && self.get_domain_limit(role) <= PARITY_FRAGMENT_COUNT;
+            && self.get_domain_limit(role) <= PARITY_COUNT_MIN;
         if is_limit_kept { limit.min(self.get_domain_limit(role)) } else { limit }
     }
 

@@ -1,6 +1,8 @@
 //! The servers of one group, and the choice of a stripe's holders among them.
 
-use epochstore_protocol::{MEMBER_COUNT_MAX, ServerId, StripeId};
+use std::borrow::Cow;
+
+use epochstore_protocol::{Redundancy, MEMBER_COUNT_MAX, ServerId, StripeId};
 use smallvec::SmallVec;
 
 use crate::hash::choose_index;
@@ -51,6 +53,23 @@ impl GroupLayout {
     /// Returns the most fragments that a new stripe can have.
     pub fn get_stripe_width_max(&self) -> usize {
         self.substitution.as_ref().map_or(self.members.len(), |substitution| substitution.stripe_width_max)
+    }
+
+    /// Returns the layout for stripes with `parity_count` parities. It avoids no member if the others are too few for one.
+    pub fn adapt_to_parity_count(&self, parity_count: u8) -> Cow<'_, Self> {
+        let mut layout = Cow::Borrowed(self);
+        if self.get_stripe_width_max() <= parity_count.into()
+            && let Some(substitution) = &mut layout.to_mut().substitution
+        {
+            substitution.avoided_members.clear();
+            substitution.stripe_width_max = substitution.regular_member_count;
+        }
+        layout
+    }
+
+    /// Returns the widest new stripe of a container with `redundancy`. It has a data fragment even if that does not fit.
+    pub fn limit_redundancy(&self, redundancy: Redundancy) -> Redundancy {
+        redundancy.limit_width(self.adapt_to_parity_count(redundancy.parity_count).get_stripe_width_max())
     }
 
     /// Returns whether `server` is a member that gets no new fragments, because it is slow.

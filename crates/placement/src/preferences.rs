@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use epochstore_protocol::{
-    GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, PlacementTable, PoolMap, ServerEntry,
+    GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PlacementTable, PoolMap, ServerEntry,
     ServerId, TableRow,
 };
 
@@ -188,7 +188,7 @@ impl PreferenceTable {
         let mut members = Vec::from_iter(slots.iter().flatten().copied());
         // The recorded spares may exceed the limit together, but not beside a member that has returned since.
         let has_returned_member = row.spares.iter().any(|&(member, _)| is_up(member));
-        let recorded_limit = self.domain_member_count_max.max(PARITY_FRAGMENT_COUNT);
+        let recorded_limit = self.domain_member_count_max.max(PARITY_COUNT_MIN);
         for &(member, spare) in row.spares {
             if let Some(slot) = row.members.iter().position(|&other| other == member)
                 && slots[slot].is_none()

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use epochstore_protocol::{PARITY_FRAGMENT_COUNT, PoolMap, ServerId};
+use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, ServerId};
 
 use crate::domains::FaultDomains;
 use crate::hash::hash_words;
@@ -11,7 +11,7 @@ use crate::hash::hash_words;
 /// A server may have this percentage of its share before spares move or a limit per fault domain rises.
 const TOLERATED_PERCENTAGE: u64 = 105;
 /// The failure of a fault domain with at most this many members of each group leaves all data readable.
-pub(crate) const TOLERANT_DOMAIN_LIMIT: usize = PARITY_FRAGMENT_COUNT;
+pub(crate) const TOLERANT_DOMAIN_LIMIT: usize = PARITY_COUNT_MIN;
 
 /// Slots per weight, as a fixed-point number that keeps all such ratios apart.
 pub(crate) type Level = u64;

@@ -1,7 +1,9 @@
 //! Changes a group's layout for its slow servers. See `journal/slow-members.md`.
 
+use std::borrow::Cow;
+
 use epochstore_protocol::{
-    Generation, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, PoolMap, ServerId, ServerState, StripeId,
+    Generation, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState, StripeId,
 };
 
 use crate::domains::FaultDomains;
@@ -54,9 +56,9 @@ pub(crate) fn add_substitutes(
     layout.substitution = Some(substitution.clone());
     // Every order of the candidates fills each fault domain equally far, so one stripe shows the width of all.
     let stripe = StripeId { generation: Generation(0), client: 0, sequence: 0 };
-    match layout.choose_holders(stripe, regular_member_count).count() {
-        ..=PARITY_FRAGMENT_COUNT => substitution.avoided_members.clear(),
-        width => substitution.stripe_width_max = width,
-    }
+    substitution.stripe_width_max = layout.choose_holders(stripe, regular_member_count).count();
     layout.substitution = Some(substitution);
+    if let Cow::Owned(adapted) = layout.adapt_to_parity_count(PARITY_COUNT_MIN as u8) {
+*layout = adapted;
+}
 }

@@ -9,7 +9,7 @@ use crate::domains::FaultDomains;
 use crate::initial::Ring;
 
 /// A fault domain whose failure the pool tolerates has at most this many members in a group.
-const SPARE_COUNT_MAX: usize = epochstore_protocol::PARITY_FRAGMENT_COUNT;
+const SPARE_COUNT_MAX: usize = epochstore_protocol::PARITY_COUNT_MIN;
 
 pub(crate) type SpareList = SmallVec<[ServerId; SPARE_COUNT_MAX]>;
 

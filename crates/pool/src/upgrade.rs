@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Claims, CredentialId, Error, MapVersion, PARITY_FRAGMENT_COUNT, PoolMap, Request, Response, Result, ServerState,
+    Claims, CredentialId, Error, MapVersion, PARITY_COUNT_MIN, PoolMap, Request, Response, Result, ServerState,
     decode, get_version_text,
 };
 use epochstore_transport::{Connector, Credential, Responder, Service, bind_listener, serve};
@@ -106,7 +106,7 @@ async fn poll_servers(options: &PoolNodeOptions, mut members: StoredMembers) {
                     counts.waiting_addresses.insert(address);
                     converted_addresses.insert(address.clone());
                     // A server with a damaged superblock converts without waiting, so two prove nothing.
-                    if converted_addresses.len() > PARITY_FRAGMENT_COUNT {
+                    if converted_addresses.len() > PARITY_COUNT_MIN {
                         return;
                     }
                 }
@@ -178,7 +178,7 @@ impl ReleaseCounts<'_> {
         let is_waiting =
             |id| membership.get_node(&id).is_some_and(|host| self.waiting_addresses.contains(&*host.address));
         2 * (self.waiting_addresses.len() + self.empty_count) > server_count
-            && self.mismatch_count <= PARITY_FRAGMENT_COUNT
+            && self.mismatch_count <= PARITY_COUNT_MIN
             && is_quorum(membership, is_waiting)
     }
 }
@@ -192,7 +192,7 @@ impl WaitingService {
     fn describe_state(&self) -> String {
         format!(
             "server {} leaves its directories in an earlier disk format until most servers and most voters run release \
-             {}, and at most {PARITY_FRAGMENT_COUNT} servers run another",
+             {}, and at most {PARITY_COUNT_MIN} servers run another",
             self.address,
             get_version_text()
         )

@@ -34,7 +34,7 @@ pub struct ContainerOptions {
     pub redundancy: Redundancy,
     /// How long overwritten versions stay readable without a snapshot, unless space or memory is short.
     pub history_window: Duration,
-    /// A write with fewer bytes than this is stored as three copies, and aggregation encodes it later, as in DAOS.
+    /// A write with fewer bytes than this is stored as copies, one more than the parities, and aggregation encodes it later, as in DAOS.
     ///
     /// A replicated write takes 3 messages instead of 18, and its degraded reads need no decoding. It is off (zero) by
     /// default because such a write takes three times its size in disk bandwidth, and is then read and written again.
@@ -48,7 +48,7 @@ pub struct ContainerOptions {
 impl ContainerOptions {
     /// Returns the redundancy with which a client stores a write of `byte_count` bytes.
     pub fn choose_redundancy(&self, byte_count: usize) -> Redundancy {
-        if byte_count < self.replicate_below_bytes as usize { Redundancy { data_count: 1 } } else { self.redundancy }
+        if byte_count < self.replicate_below_bytes as usize { self.redundancy.limit_data_count(1) } else { self.redundancy }
     }
 }
 

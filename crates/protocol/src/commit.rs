@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChunkRegion, CommitId, ContainerId, Epoch, Error, GroupId, NewStripe, ObjectId, Result, Span, StripeId,
-    StripeLocation, StripeShape, compute_crc32c, encode,
+    StripeLocation, Redundancy, compute_crc32c, encode,
 };
 
 /// Upper bound of the length of a dkey or an akey.
@@ -42,7 +42,7 @@ impl InlineStripe {
 
     /// Returns a location with no holders.
     pub fn get_location(&self) -> StripeLocation {
-        let shape = StripeShape { payload_bytes: self.payload.len() as u32, data_count: 1 };
+        let shape = Redundancy::DEFAULT.limit_data_count(1).create_shape(self.payload.len() as u32);
         StripeLocation { id: self.id, shape, holders: Vec::new() }
     }
 

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{PARITY_FRAGMENT_COUNT, PoolMap, ServerId, ServerState};
+use crate::{PARITY_COUNT_MIN, PoolMap, ServerId, ServerState};
 
 /// Automatic exclusion leaves enough servers for the narrowest stripe.
-pub const UP_COUNT_MIN: usize = 1 + PARITY_FRAGMENT_COUNT;
+pub const UP_COUNT_MIN: usize = 1 + PARITY_COUNT_MIN;
 /// Automatic exclusion pauses once one in this many servers is down: the cause is then probably not in the servers.
 const DOWN_FRACTION_DIVISOR: usize = 4;
 /// In a small pool, this many servers can be down although they exceed the fraction.
@@ -57,7 +57,7 @@ impl DownCounts {
         let domain_down_count = self.0.iter().map(|counts| counts.down_count).max().unwrap_or(0);
         self.is_within_fraction()
             || down_count - domain_down_count < self.compute_down_count_max()
-                && down_count + PARITY_FRAGMENT_COUNT <= self.count_servers() / 2
+                && down_count + PARITY_COUNT_MIN <= self.count_servers() / 2
     }
 
     /// Returns how many further failures stay within the limit, whichever they are. The result is at most `count_max`.

@@ -1,86 +1,62 @@
 //! Stripes, their fragments, and the requests that holders serve.
 
-use std::fmt;
-use std::str::FromStr;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{
+use crate::{MEMBER_COUNT_MAX, Redundancy,
     ContainerId, Error, Generation, GroupId, RepairOrder, Result, ServerId, ServerInstance, Span, StridedSpan, StripeId,
 };
 
-/// Upper bound of a stripe's data fragment count.
-pub const DATA_FRAGMENT_COUNT_MAX: usize = 16;
-/// Every stripe has this many parity fragments, so it survives any two failures.
-pub const PARITY_FRAGMENT_COUNT: usize = 2;
-/// Upper bound of a group's member count and of a stripe's width.
-pub const MEMBER_COUNT_MAX: usize = DATA_FRAGMENT_COUNT_MAX + PARITY_FRAGMENT_COUNT;
 /// Upper bound of the payload bytes in one fragment, checksums excluded.
 pub const FRAGMENT_BYTES_MAX: u32 = 512 << 10;
 
-/// A container's widest stripe: `data_count` data fragments and two parities. One data fragment means three copies.
+/// How a payload is cut: `data_count` contiguous data fragments of equal length, then the parities P, Q and possibly R.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Redundancy {
-    /// From 1 to [`DATA_FRAGMENT_COUNT_MAX`].
-    pub data_count: u8,
-}
-
-impl Default for Redundancy {
-    fn default() -> Self {
-        Self { data_count: DATA_FRAGMENT_COUNT_MAX as u8 }
-    }
-}
-
-impl FromStr for Redundancy {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let data_count = match text.to_ascii_lowercase().as_str() {
-            "3x" => Some(1),
-            other => other.strip_suffix("+2").and_then(|count| count.parse().ok()),
-        };
-        match data_count {
-            Some(data_count) if (1..=DATA_FRAGMENT_COUNT_MAX as u8).contains(&data_count) => Ok(Self { data_count }),
-            _ => Err(Error::InvalidArgument(format!(
-                "redundancy must be 3x or K+2 with K from 1 to {DATA_FRAGMENT_COUNT_MAX}, got {text:?}; \
-                 every stripe has exactly two parities"
-            ))),
-        }
-    }
-}
-
-impl fmt::Display for Redundancy {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.data_count {
-            1 => formatter.write_str("3x"),
-            data_count => write!(formatter, "{data_count}+{PARITY_FRAGMENT_COUNT}"),
-        }
-    }
-}
-
-/// How a payload is cut: `data_count` contiguous data fragments of equal length, then P, then Q.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u32, Redundancy)", into = "(u32, Redundancy)")]
 pub struct StripeShape {
     /// Payload length in bytes.
     pub payload_bytes: u32,
     /// Data fragment count.
     pub data_count: u8,
+    /// Parity fragment count.
+    pub parity_count: u8,
+}
+
+impl From<(u32, Redundancy)> for StripeShape {
+    fn from((payload_bytes, redundancy): (u32, Redundancy)) -> Self {
+        redundancy.create_shape(payload_bytes)
+    }
+}
+
+impl From<StripeShape> for (u32, Redundancy) {
+    fn from(shape: StripeShape) -> Self {
+        (shape.payload_bytes, shape.get_redundancy())
+    }
 }
 
 impl StripeShape {
     /// Checks a shape that came from a disk or a peer.
     pub fn validate(self) -> Result<()> {
-        let is_width_valid = (1..=DATA_FRAGMENT_COUNT_MAX).contains(&usize::from(self.data_count));
+        let is_width_valid = self.get_redundancy().validate().is_ok();
         if is_width_valid && (1..=FRAGMENT_BYTES_MAX * u32::from(self.data_count)).contains(&self.payload_bytes) {
             return Ok(());
         }
         Err(Error::InvalidArgument(format!("invalid stripe shape {self:?}")))
     }
 
+    /// Returns the counts of data and parity fragments.
+    pub fn get_redundancy(self) -> Redundancy {
+        Redundancy::new(self.data_count, self.parity_count)
+    }
+
     /// Returns the count of data and parity fragments.
     pub fn get_width(self) -> usize {
-        usize::from(self.data_count) + PARITY_FRAGMENT_COUNT
+        usize::from(self.data_count) + usize::from(self.parity_count)
+    }
+
+    /// Returns whether the fragments that have no bit in `indexes` suffice to decode the payload.
+    pub fn can_decode_without(self, indexes: u32) -> bool {
+        indexes.count_ones() <= self.parity_count.into()
     }
 
     /// Returns the coded length of each fragment. The payload is padded with zeros to `data_count` times this.

@@ -89,7 +89,7 @@ mod tests {
     #[test]
     fn an_order_with_indexes_that_do_not_match_its_shape_is_refused() {
         let id = StripeId { generation: Generation(1), client: 2, sequence: 3 };
-        let shape = StripeShape { payload_bytes: 1000, data_count: 2 };
+        let shape = StripeShape { payload_bytes: 1000, data_count: 2, parity_count: 2 };
         let valid_order = RepairOrder {
             stripe: StripeLocation { id, shape, holders: (0..4).map(ServerId).collect() },
             source_indexes: vec![0, 1, 3],

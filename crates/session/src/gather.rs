@@ -9,7 +9,7 @@ use std::pin::Pin;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    FragmentRequest, GatherRequest, PARITY_FRAGMENT_COUNT, Result, StridedSpan, StripeId, StripeLocation, StripeScope,
+    FragmentRequest, GatherRequest, Result, StridedSpan, StripeId, StripeLocation, StripeScope,
 };
 use epochstore_stripe::{BLOCK_BYTES, FragmentGather, GatherDecoding};
 use epochstore_transport::Reply;
@@ -18,7 +18,7 @@ pub use self::batch::StripeGather;
 use crate::Session;
 use crate::budget::{BytePermit, QueueHead};
 use crate::fetches::{Fetches, HolderRequest};
-use crate::hedge::{HolderMonitor, ReadCost, can_decode_without};
+use crate::hedge::{HolderMonitor, ReadCost};
 use crate::read::StripeRead;
 
 /// Hedging reads up to 16 times the bytes from the devices, so a gather waits one hedge delay per this much of a fragment.
@@ -146,7 +146,7 @@ impl<'a> StripeRead<'a> {
         let (session, budgets) = (self.session, &self.session.shared.budgets);
         let cost = self.estimate_cost(parts);
         // A read waits for the decode budget only once, so its permit must cover any later failure too.
-        let decode_bytes = cost.hedge_bytes * parts.len().min(PARITY_FRAGMENT_COUNT) as u32;
+        let decode_bytes = cost.hedge_bytes * parts.len().min(self.location.shape.parity_count.into()) as u32;
         let mut monitor = HolderMonitor::new(session, self.location, cost, 0);
         let mut fetches = self.start_fetches(parts, monitor.bypassed_indexes);
         let (mut new_indexes, mut decode_permit) = (monitor.bypassed_indexes, None);
@@ -224,7 +224,7 @@ fn plan_decodings(
             continue;
         }
         fetches.cancel_fetches(|sent| sent.part_index == part_index && sent.is_for_decoding);
-        parts[part_index].decoding = can_decode_without(bypassed_indexes).then(|| {
+        parts[part_index].decoding = monitor.can_decode_without(bypassed_indexes).then(|| {
             let find_gather = |index| find_part(parts, index).map(|part| &part.gather);
             let (decoding, sources) =
                 GatherDecoding::plan_requests(gather, monitor.choose_avoided_indexes(), find_gather);

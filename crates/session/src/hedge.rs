@@ -13,7 +13,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::FREE_HEDGE_TIMEOUT;
-use epochstore_protocol::{MapVersion, PARITY_FRAGMENT_COUNT, Result, ServerEntry, ServerId, StripeLocation};
+use epochstore_protocol::{MapVersion, Result, ServerEntry, ServerId, StripeLocation};
 use epochstore_transport::Reply;
 use parking_lot::Mutex;
 use tokio::sync::futures::Notified;
@@ -258,9 +258,13 @@ impl<'a> HolderMonitor<'a> {
     /// Returns the bypassed indexes, and as many slow ones as decoding can do without.
     pub fn choose_avoided_indexes(&self) -> u32 {
         let add_index =
-            |mask: u32, index: u8| if can_decode_without(mask | 1 << index) { mask | 1 << index } else { mask };
+            |mask: u32, index: u8| if self.can_decode_without(mask | 1 << index) { mask | 1 << index } else { mask };
         iter_indexes(self.slow_indexes).fold(self.bypassed_indexes, add_index)
     }
+
+    pub fn can_decode_without(&self, indexes: u32) -> bool {
+ self.location.shape.can_decode_without(indexes)
+}
 
     fn classify_holders(&mut self) {
         let (session, placement) = (self.session, self.session.get_placement());
@@ -276,7 +280,7 @@ impl<'a> HolderMonitor<'a> {
     }
 
     fn try_bypass(&mut self, indexes: u32) {
-        if can_decode_without(self.bypassed_indexes | indexes) {
+        if self.can_decode_without(self.bypassed_indexes | indexes) {
             self.bypassed_indexes |= indexes;
         }
     }
@@ -287,14 +291,14 @@ impl<'a> HolderMonitor<'a> {
         let wait_duration = self.round.start_time.elapsed();
         let Some(hedge_delay) = shared.options.hedge_delay else { return wait_duration };
         let latency = shared.hedge_history.0.lock().latency.unwrap_or(INITIAL_LATENCY).max(self.round.last_latency);
-        let delay_factor = if self.round.reply_count > PARITY_FRAGMENT_COUNT { 1 } else { self.cost.delay_factor };
+        let delay_factor = if self.round.reply_count > self.location.shape.parity_count.into() { 1 } else { self.cost.delay_factor };
         let threshold = hedge_delay.saturating_mul(delay_factor.max(1)).max(latency * LATE_LATENCY_FACTOR);
         if wait_duration < threshold {
             return (threshold - wait_duration).min(wait_duration * 2);
         }
         // More silent holders than parities indicate overload.
-        let is_overloaded = || !can_decode_without(self.find_silent_indexes(threshold / 2) & !self.bypassed_indexes);
-        if awaited_indexes == 0 || !can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded() {
+        let is_overloaded = || !self.can_decode_without(self.find_silent_indexes(threshold / 2) & !self.bypassed_indexes);
+        if awaited_indexes == 0 || !self.can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded() {
             return wait_duration / 4;
         }
         let is_unresponsive = awaited_indexes & !self.find_silent_indexes(FREE_HEDGE_TIMEOUT) == 0;
@@ -315,10 +319,6 @@ impl<'a> HolderMonitor<'a> {
             self.session.get_unresponsive_time(&placement, holder) >= unresponsive_time_min
         })
     }
-}
-
-pub(crate) fn can_decode_without(indexes: u32) -> bool {
-    indexes.count_ones() as usize <= PARITY_FRAGMENT_COUNT
 }
 
 pub(crate) fn iter_indexes(mask: u32) -> impl Iterator<Item = u8> {

@@ -11,7 +11,7 @@ use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::describe_server;
 use crate::fetches::Fetches;
-use crate::hedge::{HolderMonitor, ReadCost, can_decode_without, iter_indexes};
+use crate::hedge::{HolderMonitor, ReadCost, iter_indexes};
 
 /// How often a read repeats the connections that have failed, if it cannot decode without them.
 const RECONNECT_COUNT_MAX: usize = 4;
@@ -84,7 +84,7 @@ impl<'a> StripeRead<'a> {
     }
 
     fn is_recoverable(&self) -> bool {
-        can_decode_without(self.session.find_down_indexes(self.location))
+        self.location.shape.can_decode_without(self.session.find_down_indexes(self.location))
     }
 
     /// Waits until enough holders are up, since congestion may have marked them down. The timeout counts from the

@@ -1,28 +1,43 @@
-//! RAID-6 arithmetic, with vector instructions chosen at run time.
+//! Reed-Solomon arithmetic, with vector instructions chosen at run time.
 //!
-//! P is the XOR of the data blocks, and Q the sum of `2^i * D_i` in GF(256) with the polynomial 0x11d.
+//! P is the XOR of the data blocks, Q the sum of `2^i * D_i`, and R that of `4^i * D_i`, in GF(256) with the polynomial
+//! 0x11d. P and Q are those of RAID-6.
 
 #[cfg(target_arch = "x86_64")]
 mod fused;
 
 use std::sync::OnceLock;
 
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, StripeId, compute_crc32c};
+use epochstore_protocol::{PARITY_COUNT_MAX, StripeShape, DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, StripeId, compute_crc32c};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 
-/// Overwrites `p` and `q` with the parities of two or more blocks of their length. Returns the CRCs of `data`, `p` and `q`,
-/// in that order, followed by zeros.
-pub(crate) fn encode_row(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) -> [u32; MEMBER_COUNT_MAX] {
+/// Overwrites two or three `parities` with those of two or more blocks of their length. Returns the CRCs of `data` and
+/// `parities`, in that order, followed by zeros.
+pub(crate) fn encode_row(data: &[&[u8]], parities: &mut [&mut [u8]]) -> [u32; MEMBER_COUNT_MAX] {
     #[cfg(target_arch = "x86_64")]
-    if let Some(crcs) = fused::try_encode_row(data, p, q) {
+    if let Some(crcs) = fused::try_encode_row(data, parities) {
         return crcs;
     }
     // The checksum pass reads the row from memory, and the parity pass reads it again from the L2 cache.
     let mut crcs = [0; MEMBER_COUNT_MAX];
     crcs.iter_mut().zip(data).for_each(|(crc, block)| *crc = compute_crc32c(block));
-    rusty_erasure::raid::pq_gen(data, p, q).expect("the blocks of one row have equal lengths");
-    crcs[data.len()..][..PARITY_FRAGMENT_COUNT].copy_from_slice(&[compute_crc32c(p), compute_crc32c(q)]);
+    let result = match parities {
+        [p, q] => rusty_erasure::raid::pq_gen(data, p, q),
+        _ => get_coder(data.len(), parities.len()).encode(data, parities),
+    };
+    result.expect("the blocks of one row have equal lengths");
+    crcs[data.len()..].iter_mut().zip(parities).for_each(|(crc, block)| *crc = compute_crc32c(block));
     crcs
+}
+
+fn get_coder(data_count: usize, parity_count: usize) -> &'static Coder {
+    static CODERS: [[OnceLock<Coder>; DATA_FRAGMENT_COUNT_MAX]; PARITY_COUNT_MAX - PARITY_COUNT_MIN + 1] =
+        [const { [const { OnceLock::new() }; _] }; _];
+    CODERS[parity_count - PARITY_COUNT_MIN][data_count - 1].get_or_init(|| {
+        Matrix::reed_solomon(data_count, parity_count)
+            .and_then(rusty_erasure::coder)
+            .expect("the code exists for every valid shape")
+    })
 }
 
 /// Overwrites `output` with the product of `factor` and `block`, which has the same length.
@@ -37,16 +52,18 @@ pub(crate) fn multiply_block(block: &[u8], factor: u8, output: &mut [u8]) {
     coder.encode(&[block], &mut [output]).expect("the blocks have equal lengths");
 }
 
-/// Returns the index of the parity that is unused when one fragment is decoded. It varies between stripes, which spreads the
-/// load, but not between the readers of a stripe, who so share one device read.
-pub(crate) fn choose_spare_parity(stripe: StripeId, data_count: usize) -> usize {
-    data_count + (stripe.client ^ u64::from(stripe.sequence)).count_ones() as usize % PARITY_FRAGMENT_COUNT
+/// Returns the indexes of the parities, from the last to the first that decoding uses. The order varies between stripes,
+/// which spreads the load, but not between the readers of a stripe, who so share one device read.
+pub(crate) fn iter_spare_parities(stripe: StripeId, shape: StripeShape) -> impl Iterator<Item = usize> + Clone {
+    let (data_count, parity_count) = (usize::from(shape.data_count), usize::from(shape.parity_count));
+    let rotation = (stripe.client ^ u64::from(stripe.sequence)).count_ones() as usize;
+    (0..parity_count).map(move |ordinal| data_count + (rotation + ordinal) % parity_count)
 }
 
 /// Returns `data_count` fragment indexes with factors, whose products add up to the fragment `target`. `avoided_indexes`
-/// has the bit of `target`, and at most one other.
-pub(crate) fn compute_decoding_factors(data_count: usize, avoided_indexes: u32, target: usize) -> Vec<(u8, u8)> {
-    let width = data_count + PARITY_FRAGMENT_COUNT;
+/// has the bit of `target`, and at most `parity_count` bits in all.
+pub(crate) fn compute_decoding_factors(shape: StripeShape, avoided_indexes: u32, target: usize) -> Vec<(u8, u8)> {
+    let (data_count, width) = (usize::from(shape.data_count), shape.get_width());
     let sources = (0..width as u8).filter(|index| avoided_indexes & 1 << index == 0).take(data_count);
     // Decoding is linear, so decoding the rows of the identity matrix gives its factors.
     let (mut unit_vectors, mut row) = (vec![0; 2 * data_count], vec![None; width]);
@@ -55,7 +72,7 @@ pub(crate) fn compute_decoding_factors(data_count: usize, avoided_indexes: u32, 
         row[usize::from(index)] = Some(&unit_vectors[data_count - ordinal..][..data_count]);
     }
     let mut factors = vec![0; data_count];
-    Decoder::new(&row, &[target]).decode_row(&row, &mut [&mut factors]);
+    Decoder::new(data_count, &row, &[target]).decode_row(&row, &mut [&mut factors]);
     sources.zip(factors).collect()
 }
 
@@ -67,14 +84,8 @@ pub(crate) struct Decoder {
 
 impl Decoder {
     /// Prepares to decode the fragments `targets`. Exactly `data_count` entries of `row` are present.
-    pub(crate) fn new(row: &[Option<&[u8]>], targets: &[usize]) -> Self {
-        static CODERS: [OnceLock<Coder>; DATA_FRAGMENT_COUNT_MAX] = [const { OnceLock::new() }; _];
-        let data_count = row.len() - PARITY_FRAGMENT_COUNT;
-        let coder = CODERS[data_count - 1].get_or_init(|| {
-            Matrix::reed_solomon(data_count, PARITY_FRAGMENT_COUNT)
-                .and_then(rusty_erasure::coder)
-                .expect("P+Q exists for every valid data_count")
-        });
+    pub(crate) fn new(data_count: usize, row: &[Option<&[u8]>], targets: &[usize]) -> Self {
+        let coder = get_coder(data_count, row.len() - data_count);
         let present: Vec<_> = row.iter().map(Option::is_some).collect();
         Self { coder, plan: coder.decode_plan(&present, targets).expect("any data_count fragments decode") }
     }

@@ -57,7 +57,7 @@ mod tests {
             let payload =
                 (0..payload_bytes).map(|offset: u32| (offset.wrapping_mul(0x9e37_79b9) >> 24) as u8).collect();
             for (index, fragment) in
-                (0..).zip(encode_stripe(stripe, StripeShape { payload_bytes, data_count }, &[payload]))
+                (0..).zip(encode_stripe(stripe, StripeShape { payload_bytes, data_count, parity_count: 2 }, &[payload]))
             {
                 let stored = fragment.parts.concat();
                 assert_eq!(compute_verified_crc(FragmentId { stripe, index }, &stored), Ok(compute_crc32c(&stored)));

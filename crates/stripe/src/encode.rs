@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{
+use epochstore_protocol::{PARITY_COUNT_MAX, 
     DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, StripeId, StripeShape, Threshold, compute_crc32c, define_threshold,
 };
 use smallvec::SmallVec;
@@ -26,7 +26,7 @@ pub struct EncodedFragment {
     pub parts: SmallVec<[Bytes; 4]>,
 }
 
-/// Returns the data fragments, P and Q of the concatenation of `payload`.
+/// Returns the data and parity fragments of the concatenation of `payload`.
 ///
 /// # Panics
 /// If `shape` is invalid or the length of `payload` is not `shape.payload_bytes`.
@@ -111,7 +111,7 @@ impl<'a> Encoder<'a> {
                 let mut plan = BlockPlan { prefix_offset: buffer_bytes, body_offset: None, source: cursor };
                 buffer_bytes += geometry.get_prefix_bytes(index);
                 if index >= geometry.data_count && geometry.data_count == 1 {
-                    // Both parities of a single block equal it.
+                    // All parities of a single block equal it.
                     plan = BlockPlan { prefix_offset: plan.prefix_offset, ..plans[block] };
                 } else {
                     let part_bytes = payload.get(cursor.part).map_or(0, |part| part.len() - cursor.offset);
@@ -172,18 +172,21 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    /// Writes the bodies of a row's P and Q blocks, and returns the CRCs of all its blocks.
+    /// Writes the bodies of a row's parity blocks, and returns the CRCs of all its blocks.
     fn write_parity(&self, block: usize, buffer: &mut [u8]) -> [u32; MEMBER_COUNT_MAX] {
         let data_count = self.geometry.data_count;
         let length = self.geometry.get_body_bytes(block);
-        let [p_offset, q_offset] = [data_count, data_count + 1]
-            .map(|index| self.get_plan(index, block).prefix_offset + self.geometry.get_prefix_bytes(index));
-        let (before_q, q) = buffer.split_at_mut(q_offset);
-        let (before_p, p) = before_q.split_at_mut(p_offset);
-        let (p, q) = (&mut p[..length], &mut q[..length]);
+        let (mut parities, mut rest) = (SmallVec::<[&mut [u8]; PARITY_COUNT_MAX]>::new(), buffer);
+        for index in (data_count..self.geometry.shape.get_width()).rev() {
+            let offset = self.get_plan(index, block).prefix_offset + self.geometry.get_prefix_bytes(index);
+            let (before, body) = rest.split_at_mut(offset);
+            parities.push(&mut body[..length]);
+            rest = before;
+        }
+        parities.reverse();
         let data: SmallVec<[&[u8]; DATA_FRAGMENT_COUNT_MAX]> =
-            (0..data_count).map(|index| self.get_body(index, block, before_p)).collect();
-        coding::encode_row(&data, p, q)
+            (0..data_count).map(|index| self.get_body(index, block, rest)).collect();
+        coding::encode_row(&data, &mut parities)
     }
 
     /// Returns fragment `index`, with adjacent ranges of the buffer merged into one part.

@@ -1,7 +1,7 @@
 //! The stored form of a fragment. Integers are little-endian.
 //!
 //! ```text
-//! fragment      = version:u8 data_count:u8 payload_bytes:u32 block...
+//! fragment      = version:u8 redundancy:u8 payload_bytes:u32 block...
 //! data block    = checksum:u32 body
 //! parity block  = checksum:u32 (checksum of the same block of each data fragment):u32... body
 //! ```
@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use epochstore_protocol::{Error, FRAGMENT_BYTES_MAX, FragmentId, Result, StripeId, StripeShape, compute_crc32c};
+use epochstore_protocol::{Redundancy, Error, FRAGMENT_BYTES_MAX, FragmentId, Result, StripeId, StripeShape, compute_crc32c};
 
 use crate::crc_concatenation::concatenate_crcs;
 
@@ -67,7 +67,7 @@ impl Geometry {
 
     pub(crate) fn encode_header(&self) -> [u8; HEADER_BYTES] {
         let [a, b, c, d] = self.shape.payload_bytes.to_le_bytes();
-        [FORMAT_VERSION, self.shape.data_count, a, b, c, d]
+        [FORMAT_VERSION, self.shape.get_redundancy().into(), a, b, c, d]
     }
 
     /// Returns a block's checksum: the CRC-32C of its identity, the CRC-32C of its body, and that of `data_checksums`,
@@ -129,10 +129,10 @@ pub fn compute_verified_crc(id: FragmentId, stored: &[u8]) -> Result<u32> {
 
 /// Calls `visit_block` with each block's checksums, and the CRC-32C and length of its body.
 fn verify_blocks(id: FragmentId, stored: &[u8], mut visit_block: impl FnMut(&[u8], u32, usize)) -> Result<StripeShape> {
-    let Some(&[FORMAT_VERSION, data_count, a, b, c, d]) = stored.first_chunk() else {
+    let Some(&[FORMAT_VERSION, redundancy, a, b, c, d]) = stored.first_chunk() else {
         return Err(create_corrupt_error(id, format_args!("no header of format version {FORMAT_VERSION}")));
     };
-    let shape = StripeShape { payload_bytes: u32::from_le_bytes([a, b, c, d]), data_count };
+    let shape = Redundancy::from(redundancy).create_shape(u32::from_le_bytes([a, b, c, d]));
     let index = usize::from(id.index);
     let is_shape_valid = shape.validate().is_ok() && index < shape.get_width();
     if !is_shape_valid || stored.len() != get_stored_bytes(shape, id.index) as usize {

@@ -1,6 +1,6 @@
-//! P+Q erasure coding and end-to-end checksums of immutable stripes. This crate performs no I/O.
+//! Erasure coding and end-to-end checksums of immutable stripes. This crate performs no I/O.
 //!
-//! A payload is cut into contiguous data fragments, followed by the RAID-6 parities P and Q. Encoding is a pure
+//! A payload is cut into contiguous data fragments, followed by two or three parities. Encoding is a pure
 //! function of the stripe id, the shape and the payload, so a rebuilt fragment equals the original byte for byte.
 
 mod buffer;
@@ -11,7 +11,7 @@ mod format;
 mod gather;
 mod reader;
 
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, FRAGMENT_BYTES_MAX, StripeShape};
+use epochstore_protocol::{MEMBER_COUNT_MAX, FRAGMENT_BYTES_MAX, Redundancy, StripeShape};
 
 pub use crate::buffer::{Buffer, PageSize, count_free_buffer_bytes, limit_free_buffers, release_buffers};
 pub use crate::encode::{EncodedFragment, encode_stripe};
@@ -19,13 +19,12 @@ pub use crate::format::{BLOCK_BYTES, compute_verified_crc, get_stored_bytes, ver
 pub use crate::gather::{FragmentGather, GatherDecoding, HolderGather};
 pub use crate::reader::{FetchPlan, StripeReader, decode_payload, rebuild_fragments};
 
-/// Returns the widest shape whose fragments have at least `fragment_bytes_min` bytes.
+/// Returns the widest shape within `redundancy` whose fragments have at least `fragment_bytes_min` bytes.
 ///
-/// The shape is valid if `payload_bytes` is from 1 to [`get_payload_bytes_max`] of `data_count_max`.
-pub fn choose_shape(payload_bytes: u32, data_count_max: u8, fragment_bytes_min: u32) -> StripeShape {
+/// The shape is valid if `payload_bytes` is from 1 to [`get_payload_bytes_max`] of its `data_count`.
+pub fn choose_shape(payload_bytes: u32, redundancy: Redundancy, fragment_bytes_min: u32) -> StripeShape {
     let data_count = (payload_bytes / fragment_bytes_min.max(1)).max(payload_bytes.div_ceil(FRAGMENT_BYTES_MAX));
-    let data_count_max = u32::from(data_count_max).clamp(1, DATA_FRAGMENT_COUNT_MAX as u32);
-    StripeShape { payload_bytes, data_count: data_count.clamp(1, data_count_max) as u8 }
+    redundancy.limit_width(MEMBER_COUNT_MAX).limit_data_count(data_count as usize).create_shape(payload_bytes)
 }
 
 /// Returns the largest payload of a stripe with `data_count` data fragments.

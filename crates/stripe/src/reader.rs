@@ -7,11 +7,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, FragmentId, MEMBER_COUNT_MAX, Result, Span, StripeId, StripeShape, compute_crc32c};
+use epochstore_protocol::{PARITY_COUNT_MAX, Error, FragmentId, MEMBER_COUNT_MAX, Result, Span, StripeId, StripeShape, compute_crc32c};
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
-use crate::coding::{Decoder, choose_spare_parity};
+use crate::coding::{Decoder, iter_spare_parities};
 use crate::encode::{EncodedFragment, encode_stripe};
 use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, create_corrupt_error, iter_blocks};
 
@@ -71,6 +71,10 @@ pub struct StripeReader {
     geometry: Geometry,
     ranges: SmallVec<[Span; 2]>,
     fragments: Vec<FragmentState>,
+    /// A bit for each parity that is not used, because the writer may have stored wrong bytes under a valid checksum.
+    rejected_indexes: u32,
+    /// The parities of the first decoding that failed the writer's checksums, or 0.
+    first_mismatch_indexes: u32,
 }
 
 impl StripeReader {
@@ -88,7 +92,7 @@ impl StripeReader {
                 fragments[index].planned |= 1 << block;
             }
         }
-        Ok(Self { id, geometry, ranges: payload_ranges.into(), fragments })
+        Ok(Self { id, geometry, ranges: payload_ranges.into(), fragments, rejected_indexes: 0, first_mismatch_indexes: 0 })
     }
 
     /// Returns the stored bytes that the read fetches if it has to decode nothing.
@@ -118,8 +122,8 @@ impl StripeReader {
     pub fn poll_fetch(&mut self) -> Option<FetchPlan> {
         let get_unrequested = |fragment: &FragmentState| fragment.planned & !fragment.requested & !fragment.verified;
         let is_pending =
-            |fragment: &FragmentState| fragment.health != Health::Unavailable && get_unrequested(fragment) != 0;
-        let index = self.fragments.iter().position(is_pending)?;
+            |&index: &usize| self.get_health(index) != Health::Unavailable && get_unrequested(&self.fragments[index]) != 0;
+        let index = (0..self.fragments.len()).find(is_pending)?;
         let blocks = get_unrequested(&self.fragments[index]);
         self.fragments[index].requested |= blocks;
         let mut ranges = SmallVec::<[Span; 2]>::new();
@@ -149,16 +153,13 @@ impl StripeReader {
             if iter_blocks(self.get_bypassed_blocks(Health::Unavailable)).any(|block| !self.can_decode_later(block)) {
                 return Some(Err(self.create_unreadable_error()));
             }
-            let count_sources = |block| self.fragments.iter().filter(|fragment| fragment.has_block(block)).count();
+            let count_sources = |block| (0..self.fragments.len()).filter(|&index| self.is_source(index, block)).count();
             if iter_blocks(missing).any(|block| count_sources(block) < self.geometry.data_count) {
                 return None;
             }
             for block in iter_blocks(missing) {
-                if let Err(parity_index) = self.decode_row(block, &mut decoder) {
-                    // The writer stored a wrong parity under a valid checksum. The other parity may be right.
-                    self.fragments[parity_index].verified = 0;
-                    self.fragments[parity_index].planned = 0;
-                    self.degrade_fragment(parity_index, Health::Unavailable);
+                if let Err(parity_indexes) = self.decode_row(block, &mut decoder) {
+                    self.reject_parity(parity_indexes);
                     break;
                 }
             }
@@ -182,17 +183,44 @@ impl StripeReader {
         Ok(())
     }
 
-    /// Lowers a fragment's health, and plans `data_count` sources for every block that has to be decoded.
+    fn get_health(&self, index: usize) -> Health {
+        if self.rejected_indexes & 1 << index != 0 { Health::Unavailable } else { self.fragments[index].health }
+    }
+
+    fn is_source(&self, index: usize, block: usize) -> bool {
+        self.fragments[index].has_block(block) && self.rejected_indexes & 1 << index == 0
+    }
+
     fn degrade_fragment(&mut self, index: usize, health: Health) {
         let Some(fragment) = self.fragments.get_mut(index) else { return };
         fragment.health = fragment.health.max(health);
-        let spare_index = choose_spare_parity(self.id, self.geometry.data_count);
+        self.plan_sources();
+    }
+
+    /// Stops using one of `parity_indexes`, with which a decoding has failed. The first choice among several is a guess.
+    /// It is withdrawn if the next failure has another of them in common.
+    fn reject_parity(&mut self, mut parity_indexes: u32) {
+        let common_indexes = parity_indexes & self.first_mismatch_indexes;
+        if self.rejected_indexes == 0 {
+            self.first_mismatch_indexes = parity_indexes;
+        } else if std::mem::take(&mut self.first_mismatch_indexes) != 0 && common_indexes != 0 {
+            (self.rejected_indexes, parity_indexes) = (0, common_indexes);
+        }
+        self.rejected_indexes |= 1 << parity_indexes.trailing_zeros();
+        self.plan_sources();
+    }
+
+    /// Plans `data_count` sources for every block that has to be decoded.
+    fn plan_sources(&mut self) {
+        let spare_indexes = iter_spare_parities(self.id, self.geometry.shape);
+        let mut sources: SmallVec<[_; MEMBER_COUNT_MAX]> = (0..self.geometry.data_count).collect();
+        spare_indexes.for_each(|index| sources.insert(self.geometry.data_count, index));
         for block in iter_blocks(self.get_bypassed_blocks(Health::Slow)) {
-            let mut sources: SmallVec<[_; MEMBER_COUNT_MAX]> = self.fragments.iter_mut().enumerate().collect();
-            sources.sort_by_key(|(index, source)| {
-                (!source.has_block(block), source.health, source.planned & 1 << block == 0, *index == spare_index)
+            let mut sources = sources.clone();
+            sources.sort_by_key(|&index| {
+                (!self.is_source(index, block), self.get_health(index), self.fragments[index].planned & 1 << block == 0)
             });
-            sources.into_iter().take(self.geometry.data_count).for_each(|(_, source)| source.planned |= 1 << block);
+            sources[..self.geometry.data_count].iter().for_each(|&index| self.fragments[index].planned |= 1 << block);
         }
     }
 
@@ -203,36 +231,37 @@ impl StripeReader {
     }
 
     fn can_decode_later(&self, block: usize) -> bool {
-        let is_source = |fragment: &&FragmentState| fragment.has_block(block) || fragment.health != Health::Unavailable;
-        self.fragments.iter().filter(is_source).count() >= self.geometry.data_count
+        let is_candidate = |&index: &usize| self.is_source(index, block) || self.get_health(index) != Health::Unavailable;
+        (0..self.fragments.len()).filter(is_candidate).count() >= self.geometry.data_count
     }
 
-    /// Decodes the missing data blocks of a row. If the result fails the writer's checksums, returns the index of the
-    /// first parity that was used.
-    fn decode_row(&mut self, block: usize, cache: &mut CachedDecoder) -> Result<(), usize> {
+    /// Decodes the missing data blocks of a row. If the result fails the writer's checksums, returns a bit for each
+    /// parity that was used.
+    fn decode_row(&mut self, block: usize, cache: &mut CachedDecoder) -> Result<(), u32> {
         let Geometry { data_count, .. } = self.geometry;
         let length = self.geometry.get_body_bytes(block);
         let mut row: SmallVec<[Option<&[u8]>; MEMBER_COUNT_MAX]> = smallvec::smallvec![None; self.fragments.len()];
         let mut pattern = 0;
-        for index in (0..row.len()).filter(|&index| self.fragments[index].has_block(block)).take(data_count) {
+        for index in (0..row.len()).filter(|&index| self.is_source(index, block)).take(data_count) {
             let bytes = &self.fragments[index].blocks[block];
             row[index] = Some(&bytes[bytes.len() - length..]);
             pattern |= 1 << index;
         }
-        let targets: SmallVec<[usize; 2]> = (0..data_count).filter(|&index| row[index].is_none()).collect();
+        let targets: SmallVec<[usize; PARITY_COUNT_MAX]> = (0..data_count).filter(|&index| row[index].is_none()).collect();
         cache.take_if(|(cached_pattern, _)| *cached_pattern != pattern);
-        let (_, decoder) = cache.get_or_insert_with(|| (pattern, Decoder::new(&row, &targets)));
+        let (_, decoder) = cache.get_or_insert_with(|| (pattern, Decoder::new(data_count, &row, &targets)));
         let mut buffer = Buffer::allocate(targets.len() * length);
-        let mut outputs: SmallVec<[_; 2]> = buffer.as_mut().chunks_mut(length).take(targets.len()).collect();
+        let mut outputs: SmallVec<[_; PARITY_COUNT_MAX]> = buffer.as_mut().chunks_mut(length).take(targets.len()).collect();
         decoder.decode_row(&row, &mut outputs);
 
-        let parity_index = if row[data_count].is_some() { data_count } else { data_count + 1 };
+        let parity_indexes: u32 = pattern >> data_count << data_count;
+        let parity_index = parity_indexes.trailing_zeros() as usize;
         let (data_checksums, _) = self.fragments[parity_index].blocks[block].as_chunks::<CHECKSUM_BYTES>();
         for (&index, output) in targets.iter().zip(outputs) {
             if self.geometry.compute_checksum(self.id, (index, block), compute_crc32c(output), &[])
                 != data_checksums[index]
             {
-                return Err(parity_index);
+                return Err(parity_indexes);
             }
         }
         drop(row);
@@ -248,7 +277,7 @@ impl StripeReader {
 
     fn create_unreadable_error(&self) -> Error {
         let unavailable: Vec<_> =
-            (0..self.fragments.len()).filter(|&index| self.fragments[index].health == Health::Unavailable).collect();
+            (0..self.fragments.len()).filter(|&index| self.get_health(index) == Health::Unavailable).collect();
         Error::DataUnreadable(format!(
             "stripe {} needs {} of its {} fragments, and fragments {unavailable:?} are missing or corrupt",
             self.id,

@@ -26,7 +26,7 @@ impl Stripe {
     fn new(rng: &mut SmallRng, payload_bytes: u32, data_count: u8) -> Self {
         let mut payload = vec![0; payload_bytes as usize];
         rng.fill_bytes(&mut payload);
-        let (shape, payload) = (StripeShape { payload_bytes, data_count }, Bytes::from(payload));
+        let (shape, payload) = (StripeShape { payload_bytes, data_count, parity_count: 2 }, Bytes::from(payload));
         let part_bytes_max = 1 << rng.random_range(1..24);
         let (mut rest, mut parts) = (payload.clone(), Vec::new());
         while !rest.is_empty() {
@@ -290,7 +290,7 @@ fn large_parts_are_not_copied() {
     let payload = Bytes::from(vec![7; 1 << 20]);
     for data_count in [1, 16] {
         let payload = payload.slice(..get_payload_bytes_max(data_count).min(1 << 20) as usize);
-        let shape = StripeShape { payload_bytes: payload.len() as u32, data_count };
+        let shape = StripeShape { payload_bytes: payload.len() as u32, data_count, parity_count: 2 };
         let fragments = encode_stripe(ID, shape, std::slice::from_ref(&payload));
         let parts = fragments[..usize::from(data_count)].iter().flat_map(|fragment| &fragment.parts);
         let referenced = parts.filter(|part| payload.as_ptr_range().contains(&part.as_ptr()));
@@ -373,7 +373,7 @@ fn gathers_detect_damage_on_the_wire_and_on_the_disk() {
 
 #[test]
 fn a_holder_refuses_invalid_and_excessive_gathers() {
-    let shape = StripeShape { payload_bytes: 1 << 20, data_count: 2 };
+    let shape = StripeShape { payload_bytes: 1 << 20, data_count: 2, parity_count: 2 };
     let check_request = |index, shape, spans: &[[u64; 4]]| {
         let spans = spans.iter().map(|&[start, length, stride, count]| StridedSpan { start, length, stride, count });
         let fragment = FragmentId { stripe: ID, index };
@@ -404,7 +404,7 @@ fn a_holder_refuses_invalid_and_excessive_gathers() {
 
 #[test]
 fn a_holder_accepts_whole_blocks_under_any_span_limit() {
-    let shape = StripeShape { payload_bytes: 8 * BLOCK_BYTES as u32, data_count: 1 };
+    let shape = StripeShape { payload_bytes: 8 * BLOCK_BYTES as u32, data_count: 1, parity_count: 2 };
     let spans = [(0, 1), (2, 2), (5, 3)].map(|(first_block, block_count)| {
         StridedSpan::new_contiguous(first_block * BLOCK_BYTES as u64, block_count * BLOCK_BYTES as u64)
     });

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use epochstore_client::{Pool, PoolStatus};
 use epochstore_local_cluster::{LocalCluster, ServerLimits};
-use epochstore_protocol::{CLOCK_ROUND_INTERVAL, PARITY_FRAGMENT_COUNT};
+use epochstore_protocol::{CLOCK_ROUND_INTERVAL, PARITY_COUNT_MIN};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::index;
@@ -36,7 +36,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RESUMED_WRITE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
-#[error("committed stripes lack more than {PARITY_FRAGMENT_COUNT} fragments, although every server is serving")]
+#[error("committed stripes lack more than {PARITY_COUNT_MIN} fragments, although every server is serving")]
 struct LostStripes;
 
 struct Injector<'a> {
@@ -114,7 +114,7 @@ impl Injector<'_> {
             FaultKind::StaleClients => {
                 // Their pending writes lose more fragments than a stripe tolerates, and must store them again.
                 let paused_clients = self.clients.borrow_mut().pause_clients(1)?;
-                for pair in victims.chunks(PARITY_FRAGMENT_COUNT) {
+                for pair in victims.chunks(PARITY_COUNT_MIN) {
                     self.damage_disks(FaultKind::EmptyDisk, pair).await?;
                 }
                 self.clients.borrow_mut().resume_clients(paused_clients)?;
@@ -148,8 +148,8 @@ impl Injector<'_> {
         let server_count = self.cluster.get_server_count();
         let victim_count = match kind {
             FaultKind::KillAll | FaultKind::StepAllClocks => server_count,
-            FaultKind::StaleClients => 2 * PARITY_FRAGMENT_COUNT,
-            _ => self.rng.random_range(1..=PARITY_FRAGMENT_COUNT),
+            FaultKind::StaleClients => 2 * PARITY_COUNT_MIN,
+            _ => self.rng.random_range(1..=PARITY_COUNT_MIN),
         };
         let mut victims = index::sample(&mut self.rng, server_count, victim_count).into_vec();
         if matches!(kind, FaultKind::KillLeader | FaultKind::PauseLeader | FaultKind::StepLeaderClock) {
@@ -245,7 +245,7 @@ impl Injector<'_> {
     async fn wait_for_full_redundancy(&self, old_incarnations: &[(usize, u32)]) -> Result<PoolStatus> {
         self.wait_for_status("redundancy is full", |status| {
             is_serving(status)
-                && status.tolerated_failure_count == PARITY_FRAGMENT_COUNT
+                && status.tolerated_failure_count == PARITY_COUNT_MIN
                 && status.degraded_stripe_count + status.unverified_holder_count == 0
                 && old_incarnations.iter().all(|&(server, old)| status.servers[server].incarnation > old)
         })

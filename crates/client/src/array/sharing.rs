@@ -133,7 +133,7 @@ mod tests {
     #[test]
     fn blocks_restart_at_each_fragment_and_end_with_the_payload() {
         let (block, fragment) = (BLOCK_BYTES as u32, BLOCK_BYTES as u32 + 100);
-        let shape = StripeShape { payload_bytes: 3 * fragment - 2, data_count: 3 };
+        let shape = StripeShape { payload_bytes: 3 * fragment - 2, data_count: 3, parity_count: 2 };
         let ranges = make_spans(&[(5, 6), (9, 10), (fragment, fragment + 1), (3 * fragment - 4, 3 * fragment - 3)]);
         let expected = [(0, block), (fragment, fragment + block), (2 * fragment + block, 3 * fragment - 2)];
         assert_eq!(round_to_blocks(shape, &ranges), make_spans(&expected));

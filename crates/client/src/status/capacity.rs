@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochstore_placement::{Placement, compute_final_map, create_first_table};
-use epochstore_protocol::{GroupId, PARITY_FRAGMENT_COUNT, PoolMap, ServerId, ServerState, ServerStatus};
+use epochstore_protocol::{GroupId, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState, ServerStatus};
 
 use crate::{Error, Pool, Result};
 
@@ -76,7 +76,7 @@ fn check_reports(current: &Placement, planned: &Placement, reports: &[ServerStat
         let old_share = stored_bytes / old.len().max(1) as u64;
         // Fewer members need narrower stripes, whose fragments divide the same payload.
         let count_data_fragments =
-            |members: &[ServerId]| members.len().saturating_sub(PARITY_FRAGMENT_COUNT).max(1) as u64;
+            |members: &[ServerId]| members.len().saturating_sub(PARITY_COUNT_MIN).max(1) as u64;
         let new_share = old_share * count_data_fragments(old) / count_data_fragments(new);
         old.iter().for_each(|&member| *current_bytes.entry(member).or_default() += old_share);
         new.iter().for_each(|&member| *planned_bytes.entry(member).or_default() += new_share);

@@ -3,7 +3,7 @@
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    DownCounts, FailureUnit, GroupStatus, PARITY_FRAGMENT_COUNT, ServerId, UP_COUNT_MIN, VOTER_COUNT,
+    DownCounts, FailureUnit, GroupStatus, PARITY_COUNT_MIN, ServerId, UP_COUNT_MIN, VOTER_COUNT,
 };
 
 use super::PoolStatus;
@@ -14,8 +14,8 @@ impl PoolStatus {
     pub(super) fn set_tolerance(&mut self, placement: &Placement, groups: &[&GroupStatus], unreported_count: usize) {
         // A failed server that is not marked down stops its groups.
         let down_counts = DownCounts::new(placement.get_map(), &self.unresponsive_servers);
-        let allowed_down_count = down_counts.count_allowed_failures(FailureUnit::Server, PARITY_FRAGMENT_COUNT);
-        if allowed_down_count < PARITY_FRAGMENT_COUNT {
+        let allowed_down_count = down_counts.count_allowed_failures(FailureUnit::Server, PARITY_COUNT_MIN);
+        if allowed_down_count < PARITY_COUNT_MIN {
             self.problems.push(format!(
                 "automatic exclusion pauses after {allowed_down_count} more failures; start or exclude the down servers"
             ));
@@ -33,7 +33,7 @@ impl PoolStatus {
         let spare_member_count = members.len().saturating_sub(UP_COUNT_MIN);
         // A tolerated domain has at most two members of a group, so it matters only with fewer spare servers.
         let member_domain_count = match spare_member_count {
-            PARITY_FRAGMENT_COUNT.. => PARITY_FRAGMENT_COUNT,
+            PARITY_COUNT_MIN.. => PARITY_COUNT_MIN,
             _ => placement.count_tolerated_domain_failures(members, spare_member_count),
         };
 
@@ -45,13 +45,13 @@ impl PoolStatus {
             counts.min().unwrap_or(0).saturating_sub(uncounted_count)
         };
         self.tolerated_failure_count =
-            find_minimum(|group| PARITY_FRAGMENT_COUNT.saturating_sub(group.missing_fragment_count_max.into()))
+            find_minimum(|group| PARITY_COUNT_MIN.saturating_sub(group.missing_fragment_count_max.into()))
                 .min(spare_voter_count)
                 .min(spare_member_count)
                 .min(allowed_down_count);
         self.tolerated_domain_failure_count = find_minimum(|group| group.tolerated_domain_failure_count.into())
             .min(placement.count_tolerated_domain_failures(live_voters, spare_voter_count))
             .min(member_domain_count)
-            .min(down_counts.count_allowed_failures(FailureUnit::Domain, PARITY_FRAGMENT_COUNT));
+            .min(down_counts.count_allowed_failures(FailureUnit::Domain, PARITY_COUNT_MIN));
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    GroupId, PARITY_FRAGMENT_COUNT, StridedSpan, StripeId, StripeLocation, StripeShape, append_span_bytes,
+    GroupId, StridedSpan, StripeId, StripeLocation, StripeShape, append_span_bytes,
     count_span_bytes,
 };
 use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse};
@@ -88,7 +88,7 @@ fn is_stripe_shared(
     let has_down_fragment = |start: u64, end: u64| (start..end).any(|index| down_indexes & 1 << index != 0);
     let is_scanned = start < fragment_bytes && !is_first && has_down_fragment(0, shape.data_count.into());
     // A read of an undecodable stripe waits for its down holders, although `spans` may need none of them.
-    let is_decodable = down_indexes.count_ones() as usize <= PARITY_FRAGMENT_COUNT;
+    let is_decodable = shape.can_decode_without(down_indexes);
     is_decodable && (is_scanned || has_down_fragment(start / fragment_bytes, end.div_ceil(fragment_bytes)))
 }
 
@@ -140,7 +140,7 @@ mod tests {
     #[test]
     fn a_scan_shares_only_a_degraded_stripe_that_is_decodable() {
         let (shape, spans) =
-            (StripeShape { payload_bytes: 16_000, data_count: 16 }, [StridedSpan::new_contiguous(0, 2000)]);
+            (StripeShape { payload_bytes: 16_000, data_count: 16, parity_count: 2 }, [StridedSpan::new_contiguous(0, 2000)]);
         let results =
             [0, 0x100, 0x300, 0x700].map(|down_indexes| is_stripe_shared(shape, &spans, false, || down_indexes));
         assert_eq!(results, [false, true, true, false]);

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    AcceptedLoss, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT,
+    AcceptedLoss, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_COUNT_MIN,
     ReplicaKey, ServerInstance, UsageReport,
 };
 
@@ -28,7 +28,7 @@ use crate::timer::{Backoff, find_earliest};
 use crate::transfer::ImageBuffer;
 
 /// A configuration with fewer replicas would not survive two failures.
-pub(crate) const REPLICA_COUNT_MIN: usize = PARITY_FRAGMENT_COUNT + 1;
+pub(crate) const REPLICA_COUNT_MIN: usize = PARITY_COUNT_MIN + 1;
 /// Bounds of the interval at which the pool service is asked about replicas that are not known to be current.
 const CLEANUP_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL_MAX: Duration = Duration::from_secs(8);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_index::ArchiveCursor;
-use epochstore_protocol::{ContainerId, ContainerRecord, Epoch, PARITY_FRAGMENT_COUNT};
+use epochstore_protocol::{ContainerId, ContainerRecord, Epoch, };
 
 use super::{Leader, Waiter};
 use crate::context::Context;
@@ -163,10 +163,9 @@ impl Leader {
         if self.retention.stepping_containers.contains(&record.id) {
             return;
         }
-        let data_count_max = context.get_stripe_width_max(self.group).saturating_sub(PARITY_FRAGMENT_COUNT).max(1);
-        let data_count_max = record.options.redundancy.data_count.min(data_count_max as u8);
+        let redundancy = context.limit_redundancy(self.group, record.options.redundancy);
         let index = &self.replica.state.index;
-        let entry = if let Some(step) = index.plan_retention(record.id, &record.retention, data_count_max) {
+        let entry = if let Some(step) = index.plan_retention(record.id, &record.retention, redundancy) {
             Entry::Retain(step)
         } else if let Some(step) =
             index.plan_archiving(record.id, self.retention.archive_cursors.entry(record.id).or_default())

@@ -14,7 +14,7 @@ pub const ARRAY: ObjectId = ObjectId(2);
 pub const FIRST: GroupId = GroupId(0);
 pub const SECOND: GroupId = GroupId(1);
 pub const LATEST: ReadEpoch = ReadEpoch::Latest { minimum: Epoch::ZERO };
-const SHAPE: StripeShape = StripeShape { payload_bytes: 4096, data_count: 1 };
+const SHAPE: StripeShape = StripeShape { payload_bytes: 4096, data_count: 1, parity_count: 2 };
 
 /// The epoch and the content of a visible value.
 pub type Version = (Epoch, u32);

@@ -60,7 +60,7 @@ fn estimated_retained_bytes_match_the_result_of_aggregation() {
         }
         let estimated_bytes = driver.index.estimate_retained_bytes(CONTAINER, &pins);
         driver.set_retention(driver.last_epoch, &pins);
-        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 16) {
+        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::DEFAULT) {
             driver.index.apply_retention(&step);
         }
         assert_eq!(estimated_bytes, driver.get_usage().live_bytes * 18 / 16, "round={round}");
@@ -89,7 +89,7 @@ fn pending_work_is_reported_until_it_is_done() {
     assert_eq!(driver.aggregate(&[pin]), AggregationTotals::default());
     let overwrite_epoch = driver.write(&regions);
     assert_eq!(driver.get_usage().pending_aggregation_epoch, Some(overwrite_epoch));
-    assert_eq!(driver.index.plan_retention(CONTAINER, &driver.retention, 16), None);
+    assert_eq!(driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::DEFAULT), None);
     assert_eq!(driver.aggregate(&[pin]), AggregationTotals { step_count: 1, ..Default::default() });
     driver.set_retention(overwrite_epoch, &[]);
     assert_eq!(driver.get_usage().pending_aggregation_epoch, Some(pin));
@@ -156,7 +156,7 @@ fn narrow_stripes_are_kept_when_the_container_allows_no_wider_ones() {
     }
     driver.set_retention(driver.last_epoch, &[]);
     for (data_count_max, expected) in [(1, false), (4, true)] {
-        let step = driver.index.plan_retention(CONTAINER, &driver.retention, data_count_max).unwrap();
+        let step = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::new(data_count_max, 2)).unwrap();
         driver.index.apply_retention(&step);
         assert_eq!(driver.index.has_rewrite_work(CONTAINER), expected);
         assert_eq!(driver.get_usage().pending_aggregation_epoch.is_some(), expected);

@@ -140,7 +140,7 @@ impl Simulation {
     fn run_retention_step(&mut self) -> bool {
         let (retention, mut has_step) = (self.plain.retention.clone(), false);
         self.apply_to_both(|index| {
-            let step = index.plan_retention(CONTAINER, &retention, 16);
+            let step = index.plan_retention(CONTAINER, &retention, Redundancy::DEFAULT);
             has_step |= step.is_some();
             step.map_or_else(Vec::new, |step| index.apply_retention(&step))
         });
@@ -352,7 +352,7 @@ fn narrow_values_are_widened_and_archived_after_the_width_grows() {
         let pin = driver.last_epoch;
         let horizon = driver.commit(&make_metadata_update(vec![Mutation::PunchObject(OBJECT)]));
         driver.set_retention(horizon, &[pin]);
-        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 1) {
+        while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::new(1, 2)) {
             driver.index.apply_retention(&step);
         }
         let mut archive_values = |index: &mut GroupIndex| {

@@ -133,7 +133,7 @@ fn a_pending_write_retains_the_tombstone_of_its_object() {
     driver.index.hold_intent(id, make_epoch(5), make_update(make_small_write(1)));
     driver.index.apply_update(&make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]), make_epoch(2));
     driver.set_retention(driver.last_epoch, &[]);
-    while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 16) {
+    while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::DEFAULT) {
         driver.index.apply_retention(&step);
     }
     driver.index.commit_intent(id, make_epoch(5));
@@ -151,9 +151,9 @@ fn an_intent_retains_the_epochs_that_it_needs() {
     driver.index.hold_intent(id, proposal, rollback.clone());
     driver.last_epoch = make_epoch(9);
     driver.set_retention(driver.last_epoch, &[]);
-    let step = driver.index.plan_retention(CONTAINER, &driver.retention, 16).unwrap();
+    let step = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::DEFAULT).unwrap();
     assert_eq!(driver.index.apply_retention(&step), []);
-    assert_eq!(driver.index.plan_retention(CONTAINER, &driver.retention, 16), None);
+    assert_eq!(driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::DEFAULT), None);
     assert_eq!(driver.index.check_update(&rollback, None), Ok(()));
     assert!(driver.find_extents(vec![region.clone()], Epoch(proposal.0 - 1)).is_ok());
 

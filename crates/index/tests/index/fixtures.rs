@@ -19,7 +19,7 @@ pub fn make_region(chunk: u64, spans: &[(u32, u32)]) -> ChunkRegion {
 
 /// Returns a stripe with fragments of at least 4 KiB if possible, whose holders rotate over 18 servers.
 pub fn make_stripe(sequence: u32, payload_bytes: u32) -> NewStripe {
-    let shape = StripeShape { payload_bytes, data_count: (payload_bytes / (4 * KIB)).clamp(1, 16) as u8 };
+    let shape = StripeShape { payload_bytes, data_count: (payload_bytes / (4 * KIB)).clamp(1, 16) as u8, parity_count: 2 };
     let make_receipt =
         |index| ServerInstance { server: ServerId((sequence + index) % 18), incarnation: Incarnation(1) };
     let receipts = (0..shape.get_width() as u32).map(make_receipt).collect();
@@ -101,7 +101,7 @@ impl Driver {
 
     /// Applies one retention step or one rewrite. Returns whether there was one.
     pub fn run_aggregation_step(&mut self, totals: &mut AggregationTotals) -> bool {
-        let freed = if let Some(step) = self.index.plan_retention(CONTAINER, &self.retention, 16) {
+        let freed = if let Some(step) = self.index.plan_retention(CONTAINER, &self.retention, Redundancy::DEFAULT) {
             totals.step_count += 1;
             self.index.apply_retention(&step)
         } else if let Some(plan) = self.index.plan_rewrite(CONTAINER).unwrap() {

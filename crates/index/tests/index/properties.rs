@@ -140,7 +140,7 @@ impl Simulation {
 
     fn run_retention_step(&mut self) -> bool {
         let retention = self.retention.clone();
-        let Some(step) = self.call_both(|index| index.plan_retention(CONTAINER, &retention, 16)) else { return false };
+        let Some(step) = self.call_both(|index| index.plan_retention(CONTAINER, &retention, Redundancy::DEFAULT)) else { return false };
         self.apply(|index| index.apply_retention(&step));
         true
     }
@@ -490,7 +490,7 @@ fn exercise_index(index: GroupIndex, simulation: &mut Simulation) {
     simulation.intents.iter().for_each(|intent| drop(driver.index.commit_intent(intent.id, intent.proposal)));
     driver.retention = Retention { version: CatalogVersion(u64::MAX), horizon: driver.last_epoch, pins: Vec::new() };
     for _ in 0..4 {
-        if let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 16) {
+        if let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::DEFAULT) {
             driver.index.apply_retention(&step);
         }
         if let Ok(Some(plan)) = driver.index.plan_rewrite(CONTAINER) {

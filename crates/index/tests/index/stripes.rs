@@ -108,7 +108,7 @@ fn a_rewrite_lists_the_bytes_of_a_long_column_in_order() {
     driver.write(&[make_region(0, &[(0, 100_001), (0, 2)])]);
     let epoch = driver.write(&[make_region(0, &[(0, 100_001), (0, 1)])]);
     driver.set_retention(epoch, &[]);
-    while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 3) {
+    while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::new(3, 2)) {
         driver.index.apply_retention(&step);
     }
     let plan = driver.index.plan_stripe_rewrite(CONTAINER, make_stripe(1, 1).id, 3).unwrap().unwrap();

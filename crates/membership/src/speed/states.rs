@@ -1,6 +1,6 @@
 //! Which changes of a server's speed the pool service's leader accepts.
 
-use epochstore_protocol::{PARITY_FRAGMENT_COUNT, PoolMap, SERVER_COUNT_MIN, ServerId, ServerState, SlowCause};
+use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, SERVER_COUNT_MIN, ServerId, ServerState, SlowCause};
 
 use crate::FailureUnits;
 
@@ -33,7 +33,7 @@ pub fn is_slow_state_allowed(map: &PoolMap, units: &FailureUnits, server: Server
         // Load cannot cause a lack of space, and a full member stops all writes.
         SlowCause::AvailableSpace => usize::MAX,
         // TCP carries almost nothing over a lossy link, so any pool avoids as many such servers as may fail.
-        SlowCause::PacketLoss => count_max.max(PARITY_FRAGMENT_COUNT),
+        SlowCause::PacketLoss => count_max.max(PARITY_COUNT_MIN),
         _ => count_max,
     };
     map.is_slow(server) || slow_units.len() - unit_size_max < count_max

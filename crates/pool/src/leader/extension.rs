@@ -3,7 +3,7 @@
 
 use epochstore_placement::{Placement, compute_final_map, create_first_table};
 use epochstore_protocol::{
-    DownCounts, Error, FailureUnit, GroupId, Incarnation, NewServer, PARITY_FRAGMENT_COUNT, PoolMap, Result,
+    DownCounts, Error, FailureUnit, GroupId, Incarnation, NewServer, PARITY_COUNT_MIN, PoolMap, Result,
     SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerEntry, ServerId, ServerState,
 };
 
@@ -87,7 +87,7 @@ fn check_domain_tolerance(
     }
     Err(Error::InvalidArgument(format!(
         "the pool survives the loss of a fault domain, but with these servers a group would have more than \
-         {PARITY_FRAGMENT_COUNT} members in one, or one would be about half of the pool; add servers to other or new fault \
+         {PARITY_COUNT_MIN} members in one, or one would be about half of the pool; add servers to other or new fault \
          domains, or first drain or exclude the servers that these replace (in a pool of {SERVER_COUNT_MIN}, stop them)"
     )))
 }
@@ -108,7 +108,7 @@ fn tolerates_domain_failure(mut map: PoolMap) -> bool {
     let placement = Placement::new(compute_final_map(map, |server| is_assigned[server.0 as usize]));
     (0..placement.get_map().parameters.group_count).all(|group| {
         let members = placement.get_layout(GroupId(group)).members.iter().copied();
-        placement.count_tolerated_domain_failures(members, PARITY_FRAGMENT_COUNT) > 0
+        placement.count_tolerated_domain_failures(members, PARITY_COUNT_MIN) > 0
     })
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result,
+    Error, GroupId, GroupStatus, PARITY_COUNT_MIN, PoolMap, PoolReply, PoolRequest, Request, Response, Result,
     ServerEntry, ServerId, ServerState, ServerStatus,
 };
 use epochstore_transport::{Connector, Payload};
@@ -61,7 +61,7 @@ impl Leader {
             if is_complete && verdict.is_ok() {
                 let (unused, used) = servers.iter().partition::<Vec<_>, _>(|&&server| is_unused(&map, &groups, server));
                 // The state machine counts every server as a loss of every group.
-                let is_domain = used.len() > PARITY_FRAGMENT_COUNT && is_one_domain(&map, &used);
+                let is_domain = used.len() > PARITY_COUNT_MIN && is_one_domain(&map, &used);
                 match is_domain && can_new_stripes_survive(&map, &used).await? {
                     true => {
                         self.commit_operation(Operation::ChangeServers(ServerChange::ExcludeDomain(map.version, used)))
@@ -171,7 +171,7 @@ async fn can_new_stripes_survive(map: &Arc<PoolMap>, servers: &[ServerId]) -> Re
     run_computation(move || {
         (0..placement.get_map().parameters.group_count).all(|group| {
             let members = placement.get_layout(GroupId(group)).members.iter();
-            members.filter(|member| servers.contains(member)).count() <= PARITY_FRAGMENT_COUNT
+            members.filter(|member| servers.contains(member)).count() <= PARITY_COUNT_MIN
         })
     })
     .await
@@ -196,15 +196,15 @@ fn check_group(map: &PoolMap, servers: &[ServerId], group: &GroupStatus) -> Resu
         0 => missing_count.min(removed.len() + excluded_count + group.damaged_holder_count as usize),
         _ => missing_count + reachable_count,
     };
-    if removed.is_empty() || loss_count + group.unverified_holder_count as usize <= PARITY_FRAGMENT_COUNT {
+    if removed.is_empty() || loss_count + group.unverified_holder_count as usize <= PARITY_COUNT_MIN {
         return Ok(());
     }
-    if reachable_count == 0 && loss_count <= PARITY_FRAGMENT_COUNT {
+    if reachable_count == 0 && loss_count <= PARITY_COUNT_MIN {
         // A failure starts this verification in the groups that get a new leader.
         return Err(create_retried_refusal(group.group, "it has not verified its holders yet"));
     }
     Err(Error::InvalidArgument(format!(
-        "servers {:?} hold data of group {}, which survives only {PARITY_FRAGMENT_COUNT} losses and has \
+        "servers {:?} hold data of group {}, which survives only {PARITY_COUNT_MIN} losses and has \
          {missing_count} missing fragments and {} unverified holders; exclude fewer servers, or run `epochstore wait` \
          until the rebuild has finished",
         removed.iter().map(|server| server.0).collect::<Vec<_>>(),
@@ -248,12 +248,12 @@ fn check_unreported_groups(
     });
     let lost: Vec<_> = lost.map(|(server, _)| server.0).collect();
     let is_new_loss = |&server: &ServerId| lost.contains(&server.0) && !is_excluded(map, server);
-    if lost.len() <= PARITY_FRAGMENT_COUNT || !servers.iter().any(is_new_loss) {
+    if lost.len() <= PARITY_COUNT_MIN || !servers.iter().any(is_new_loss) {
         return Ok(());
     }
     Err(Error::InvalidArgument(format!(
         "some groups are not served and may have data on servers {lost:?}, but data survives only \
-         {PARITY_FRAGMENT_COUNT} losses; run `epochstore wait` first"
+         {PARITY_COUNT_MIN} losses; run `epochstore wait` first"
     )))
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PARITY_FRAGMENT_COUNT, PoolMap, Result};
+use epochstore_protocol::{Error, PARITY_COUNT_MIN, PoolMap, Result};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -124,7 +124,7 @@ impl SurveyResults {
 }
 
 fn compute_required_answer_count(server_count: usize) -> usize {
-    (server_count / 2 + 1).max(ANSWER_COUNT_MIN).min(server_count.saturating_sub(PARITY_FRAGMENT_COUNT))
+    (server_count / 2 + 1).max(ANSWER_COUNT_MIN).min(server_count.saturating_sub(PARITY_COUNT_MIN))
 }
 
 async fn survey_server(node: &Node, address: &str) -> Result<Survey> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error,
+    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, Error,
     NAME_BYTES_MAX, Quota, RequestToken, Result, Retention, Snapshot,
 };
 use serde::{Deserialize, Serialize};
@@ -78,12 +78,7 @@ impl ContainerTable {
         admission: Result<()>,
     ) -> Result<Arc<ContainerRecord>> {
         validate_name("container", name)?;
-        let data_count = options.redundancy.data_count;
-        if !(1..=DATA_FRAGMENT_COUNT_MAX).contains(&usize::from(data_count)) {
-            return Err(Error::InvalidArgument(format!(
-                "redundancy has data_count={data_count}; expected 1 to {DATA_FRAGMENT_COUNT_MAX}"
-            )));
-        }
+        options.redundancy.validate()?;
         if self.catalog.find_record(name).is_some() {
             return Err(Error::AlreadyExists(format!("container {name:?}")));
         }

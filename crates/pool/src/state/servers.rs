@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    DownCounts, Error, FailureUnit, GROUP_COUNT_MAX, Incarnation, MapVersion, NewServer, PARITY_FRAGMENT_COUNT, PoolId,
+    DownCounts, Error, FailureUnit, GROUP_COUNT_MAX, Incarnation, MapVersion, NewServer, PARITY_COUNT_MIN, PoolId,
     PoolMap, PoolParameters, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerEntry, ServerId, ServerInstance,
     ServerState, TableChange, UP_COUNT_MIN, Weight,
 };
@@ -217,10 +217,10 @@ impl ServerTable {
                 && (indexes.contains(index) || is_any_reachable && entry.state == ServerState::Down)
         };
         let lost: Vec<_> = self.map.servers.iter().enumerate().filter(is_lost).map(|(index, _)| index).collect();
-        if lost.len() > PARITY_FRAGMENT_COUNT {
+        if lost.len() > PARITY_COUNT_MIN {
             return Err(Error::InvalidArgument(format!(
                 "servers {lost:?} would be excluded or down at once, but stripes survive only \
-                 {PARITY_FRAGMENT_COUNT} losses; exclude fewer at a time, and wait for the rebuild in between"
+                 {PARITY_COUNT_MIN} losses; exclude fewer at a time, and wait for the rebuild in between"
             )));
         }
         self.assign_state(&indexes, ServerState::Excluded);

@@ -8,7 +8,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, Result, Threshold, define_threshold};
+use epochstore_protocol::{Redundancy, ContainerId, Epoch, Error, GroupId, Result, Threshold, define_threshold};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -41,7 +41,7 @@ const SLOT_TIMEOUT: Duration = Duration::from_millis(250);
 struct PackKey {
     container: ContainerId,
     groups: SmallVec<[GroupId; PACK_GROUP_COUNT_MAX]>,
-    data_count: u8,
+    redundancy: Redundancy,
     fence_token: Option<u64>,
     is_idempotent: bool,
 }
@@ -97,7 +97,7 @@ impl Session {
     fn join_pack(&self, totals: ExtentTotals, mut batch: CommitBatch, sender: ResultSender) {
         let ExtentTotals { groups, byte_count, extent_count } = totals;
         let CommitBatch { container, redundancy, fence_token, is_idempotent, .. } = batch;
-        let key = PackKey { container, groups, data_count: redundancy.data_count, fence_token, is_idempotent };
+        let key = PackKey { container, groups, redundancy, fence_token, is_idempotent };
         let write = (batch.writes.remove(0), sender);
         let mut packs = self.shared.open_packs.packs.lock();
         if let Some(open) = packs.get(&key)

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::WriteOperation;
 use super::commit::CommitBatch;
-use super::store::{PendingStripe, get_data_count_max};
+use super::store::PendingStripe;
 use crate::call::find_layout;
 use crate::options::FRAGMENT_BYTES_TARGET;
 
@@ -240,7 +240,7 @@ impl Planner<'_> {
             _ => 0,
         };
         if part_index == self.plan.parts.len() {
-            let data_count = get_data_count_max(self.batch.redundancy, find_layout(self.placement, group)?);
+            let data_count = find_layout(self.placement, group)?.limit_redundancy(self.batch.redundancy).data_count;
             let stripe_bytes_max = u32::from(data_count) * FRAGMENT_BYTES_TARGET.get_value();
             let part = PlannedPart { group, stripe_bytes_max, stripe_indexes: Vec::new(), mutations: Vec::new() };
             self.plan.parts.push(part);

@@ -37,6 +37,7 @@ impl ReceiptTable {
         if self.is_complete() && crate::injection::is_receipt_check_skipped() {
             return true;
         }
+        let layout = layout.adapt_to_parity_count(self.shape.parity_count);
         for index in 0..self.holders.len() {
             let mut server = self.holders[index].server;
             let is_awaited = self.missing_receipts & 1 << index != 0;
@@ -119,7 +120,7 @@ mod tests {
 
     fn make_complete_table() -> ReceiptTable {
         let id = StripeId { generation: Generation(1), client: 2, sequence: 3 };
-        let shape = StripeShape { payload_bytes: 100, data_count: 2 };
+        let shape = StripeShape { payload_bytes: 100, data_count: 2, parity_count: 2 };
         let mut table = ReceiptTable::new(id, shape, &make_map(1, None), &make_layout(&[0, 1, 2, 3]));
         (0..4).for_each(|index| assert!(table.record_receipt(index, table.get_holder(index))));
         table

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::{
-    CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, PARITY_FRAGMENT_COUNT, Redundancy, Request,
+    CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, Redundancy, Request,
     Response, Result, Role, ServerId, StripeScope, StripeShape, sum_stored_bytes,
 };
 use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
@@ -97,13 +97,8 @@ impl PendingStripe {
 
     fn choose_shape(&self, session: &Session, layout: &GroupLayout) -> StripeShape {
         let fragment_bytes_min = FRAGMENT_BYTES_TARGET.limit_size(session.shared.options.fragment_bytes_min);
-        choose_shape(self.payload_bytes, get_data_count_max(self.redundancy, layout), fragment_bytes_min)
+        choose_shape(self.payload_bytes, layout.limit_redundancy(self.redundancy), fragment_bytes_min)
     }
-}
-
-/// Returns the data fragment count of the widest stripe that `layout` can hold, but at least 1.
-pub(super) fn get_data_count_max(redundancy: Redundancy, layout: &GroupLayout) -> u8 {
-    redundancy.data_count.min(layout.get_stripe_width_max().saturating_sub(PARITY_FRAGMENT_COUNT) as u8).max(1)
 }
 
 impl Session {
@@ -166,7 +161,7 @@ impl Session {
         let layout = find_layout(&placement, stripe.scope.group)?;
         let shape = stripe.choose_shape(self, layout);
         let fragment_count = shape.get_width() as u32;
-        let parity_bytes = shape.get_fragment_bytes() * PARITY_FRAGMENT_COUNT as u32;
+        let parity_bytes = shape.get_fragment_bytes() * u32::from(shape.parity_count);
         // The encoder copies each block that straddles two parts of the payload.
         let copied_bytes = (stripe.payload.len() * BLOCK_BYTES).min(shape.payload_bytes as usize) as u32;
         let memory_bytes = parity_bytes + copied_bytes + fragment_count * FRAGMENT_MEMORY_BYTES;
@@ -241,8 +236,8 @@ impl Session {
                 }
                 None => {
                     self.request_map(MapVersion(0));
-                    let group = stripe.scope.group;
-                    Some(Error::Unavailable(format!("group {group} has too few members for two parities")))
+                    let (group, parity_count) = (stripe.scope.group, stripe.redundancy.parity_count);
+                    Some(Error::Unavailable(format!("group {group} has too few members for {parity_count} parities")))
                 }
             };
             if std::mem::take(&mut calls.has_new_receipt) {
@@ -267,7 +262,7 @@ impl Session {
         stripe: &PendingStripe,
         placement: &Placement,
     ) -> Result<Option<ReceiptTable>, StoreError> {
-        let layout = placement.get_layout(stripe.scope.group);
+        let layout = &*placement.get_layout(stripe.scope.group).adapt_to_parity_count(stripe.redundancy.parity_count);
         let shape = stripe.choose_shape(self, layout);
         if shape.get_width() > layout.get_stripe_width_max() {
             return Ok(None);
@@ -332,7 +327,7 @@ impl FragmentCalls<'_> {
                 if self.poll_in_sequence(context, receipts, &lagging_servers).is_ready() {
                     self.poll_all(context, receipts);
                     // If more holders than this lag, the pool is saturated and must not be sent more.
-                    if (1..=PARITY_FRAGMENT_COUNT).contains(&self.calls.len()) {
+                    if (1..=receipts.shape.parity_count.into()).contains(&self.calls.len()) {
                         permits.in_flight = None;
                         // The busiest server of a healthy pool lags too, and its window must still bound its queue.
                         permits.window.take_if(|_| self.are_holders_suspected());

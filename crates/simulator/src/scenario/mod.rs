@@ -229,7 +229,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         server_count,
         group_count: choose_value(rng, &[2, 3, 4]),
         container: ContainerOptions {
-            redundancy: Redundancy { data_count: choose_value(rng, &[1, 2, 3, 16]) },
+            redundancy: Redundancy { data_count: choose_value(rng, &[1, 2, 3, 16]), parity_count: 2 },
             history_window,
             ..ContainerOptions::default()
         },

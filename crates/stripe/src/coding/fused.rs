@@ -13,15 +13,34 @@ const VECTOR_BYTES: usize = 64;
 const PREFETCH_BYTES: usize = 256;
 
 /// Like [`super::encode_row`], but returns `None`, and writes nothing, unless the processor and the row suit the kernel.
-pub(super) fn try_encode_row(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) -> Option<[u32; MEMBER_COUNT_MAX]> {
+pub(super) fn try_encode_row(data: &[&[u8]], parities: &mut [&mut [u8]]) -> Option<[u32; MEMBER_COUNT_MAX]> {
     let is_supported = is_x86_feature_detected!("avx512f")
         && is_x86_feature_detected!("avx512bw")
-        && is_x86_feature_detected!("vpclmulqdq");
-    if !is_supported || p.is_empty() || !p.len().is_multiple_of(VECTOR_BYTES) {
+        && is_x86_feature_detected!("vpclmulqdq")
+        && is_x86_feature_detected!("gfni");
+    if !is_supported || parities[0].is_empty() || !parities[0].len().is_multiple_of(VECTOR_BYTES) {
         return None;
     }
-    // SAFETY: the processor has the function's features.
-    Some(unsafe { encode_row(data, p, q) })
+    match parities {
+        // SAFETY: the processor has the function's features.
+        [p, q] => Some(unsafe { encode_row(data, [p, q]) }),
+        // SAFETY: the same.
+        [p, q, r] => Some(unsafe { encode_row(data, [p, q, r]) }),
+        _ => None,
+    }
+}
+
+/// Returns the bit matrix with which `gf2p8affine` multiplies a byte by `2^exponent`. Its byte `7 - i` yields bit `i`.
+const fn compute_product_matrix(exponent: usize) -> i64 {
+    let (mut matrix, mut column, mut product) = (0, 0, 1u8 << exponent);
+    while column < 8 {
+        let mut row = 0;
+        while row < 8 {
+            (matrix, row) = (matrix | ((product >> row & 1) as i64) << (8 * (7 - row) + column), row + 1);
+        }
+        (product, column) = ((product << 1) ^ if product >= 0x80 { 0x1d } else { 0 }, column + 1);
+    }
+    matrix
 }
 
 /// Returns `x^exponent` modulo the polynomial of CRC-32C, with reflected bits.
@@ -33,16 +52,19 @@ const fn compute_power(mut exponent: usize) -> i64 {
     power as i64
 }
 
-#[target_feature(enable = "avx512f,avx512bw,vpclmulqdq")]
-fn encode_row(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) -> [u32; MEMBER_COUNT_MAX] {
-    let length = p.len();
-    assert!(
-        data.len() <= DATA_FRAGMENT_COUNT_MAX && data.iter().all(|block| block.len() == length) && q.len() == length
-    );
+#[target_feature(enable = "avx512f,avx512bw,vpclmulqdq,gfni")]
+fn encode_row<const PARITY_COUNT: usize>(
+    data: &[&[u8]],
+    mut parities: [&mut [u8]; PARITY_COUNT],
+) -> [u32; MEMBER_COUNT_MAX] {
+    let length = parities[0].len();
+    assert!(data.len() + PARITY_COUNT <= MEMBER_COUNT_MAX && length.is_multiple_of(VECTOR_BYTES));
+    assert!(data.iter().all(|block| block.len() == length) && parities.iter().all(|block| block.len() == length));
     // Multiplying the halves of each 16 bytes by these moves them 64 bytes back.
     let fold_factors =
         _mm512_broadcast_i32x4(_mm_set_epi64x(const { compute_power(512 - 33) }, const { compute_power(512 + 31) }));
-    let (zero, polynomial) = (_mm512_setzero_si512(), _mm512_set1_epi8(0x1d));
+    let zero = _mm512_setzero_si512();
+    let matrices = [const { compute_product_matrix(1) }, const { compute_product_matrix(2) }].map(|matrix| _mm512_set1_epi64(matrix));
     let add_to_state = |state: &mut __m512i, vector: __m512i| {
         let (low, high) = (
             _mm512_clmulepi64_epi128(*state, fold_factors, 0x00),
@@ -50,23 +72,23 @@ fn encode_row(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) -> [u32; MEMBER_COUNT_
         );
         *state = _mm512_ternarylogic_epi64(low, high, vector, 0x96);
     };
-    let (mut data_states, mut parity_states) = ([zero; DATA_FRAGMENT_COUNT_MAX], [zero; 2]);
-    let outputs = p.as_chunks_mut::<VECTOR_BYTES>().0.iter_mut().zip(q.as_chunks_mut::<VECTOR_BYTES>().0);
-    for (offset, (p_bytes, q_bytes)) in (0..length).step_by(VECTOR_BYTES).zip(outputs) {
-        let (mut p_vector, mut q_vector) = (zero, zero);
+    let (mut data_states, mut parity_states) = ([zero; DATA_FRAGMENT_COUNT_MAX], [zero; PARITY_COUNT]);
+    for offset in (0..length).step_by(VECTOR_BYTES) {
+        let mut sums = [zero; PARITY_COUNT];
         for (block, state) in data.iter().zip(&mut data_states).rev() {
             _mm_prefetch::<_MM_HINT_T0>(block.as_ptr().wrapping_add(offset + PREFETCH_BYTES).cast());
-            // SAFETY: `block` has the length of `p`, which has 64 bytes at `offset`.
+            // SAFETY: `block` has `length` bytes, and so 64 at `offset`.
             let vector = unsafe { _mm512_loadu_si512(block.as_ptr().add(offset).cast()) };
             add_to_state(state, vector);
-            p_vector = _mm512_xor_si512(p_vector, vector);
-            let reduction = _mm512_maskz_mov_epi8(_mm512_movepi8_mask(q_vector), polynomial);
-            q_vector = _mm512_ternarylogic_epi64(_mm512_add_epi8(q_vector, q_vector), reduction, vector, 0x96);
+            sums[0] = _mm512_xor_si512(sums[0], vector);
+            for (sum, matrix) in sums[1..].iter_mut().zip(matrices) {
+                *sum = _mm512_xor_si512(_mm512_gf2p8affine_epi64_epi8(*sum, matrix, 0), vector);
+            }
         }
-        for ((bytes, vector), state) in [(p_bytes, p_vector), (q_bytes, q_vector)].into_iter().zip(&mut parity_states) {
-            add_to_state(state, vector);
-            // SAFETY: `bytes` has 64 bytes.
-            unsafe { _mm512_storeu_si512(bytes.as_mut_ptr().cast(), vector) };
+        for ((block, sum), state) in parities.iter_mut().zip(sums).zip(&mut parity_states) {
+            add_to_state(state, sum);
+            // SAFETY: `block` has `length` bytes, and so 64 at `offset`.
+            unsafe { _mm512_storeu_si512(block.as_mut_ptr().add(offset).cast(), sum) };
         }
         if offset == 0 {
             // The CRC's initial value inverts the first four bytes.

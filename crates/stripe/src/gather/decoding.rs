@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    FragmentId, GatherRequest, PARITY_FRAGMENT_COUNT, Result, StridedSpan, compute_crc32c, count_span_bytes,
+    FragmentId, GatherRequest, Result, StridedSpan, compute_crc32c, count_span_bytes,
 };
 
 use super::{FragmentGather, clip_to_block, compute_cost_bytes, copy_spans, is_within_limits, visit_runs};
-use crate::coding::{choose_spare_parity, compute_decoding_factors, multiply_block};
+use crate::coding::{iter_spare_parities, compute_decoding_factors, multiply_block};
 use crate::format::{BLOCK_BYTES, iter_blocks};
 
 /// One attempt to decode a [`FragmentGather`].
@@ -33,18 +33,20 @@ struct Source {
 }
 
 impl GatherDecoding {
-    /// Returns a decoding of `target` and its requests. `avoided_indexes` has the bit of `target`, and at most one other.
-    /// `find_gather` returns the read's gather of a fragment index.
+    /// Returns a decoding of `target` and its requests. `avoided_indexes` has the bit of `target`, and at most
+    /// `parity_count` bits in all. `find_gather` returns the read's gather of a fragment index.
     pub fn plan_requests<'a>(
         target: &FragmentGather,
         mut avoided_indexes: u32,
         find_gather: impl Fn(u8) -> Option<&'a FragmentGather>,
     ) -> (Self, Vec<GatherRequest>) {
         let (shape, data_count) = (target.geometry.shape, target.geometry.data_count);
-        if (avoided_indexes.count_ones() as usize) < PARITY_FRAGMENT_COUNT {
-            avoided_indexes |= 1 << choose_spare_parity(target.fragment.stripe, data_count);
+        for index in iter_spare_parities(target.fragment.stripe, shape) {
+            if shape.can_decode_without(avoided_indexes | 1 << index) {
+                avoided_indexes |= 1 << index;
+            }
         }
-        let factors = compute_decoding_factors(data_count, avoided_indexes, target.get_index().into());
+        let factors = compute_decoding_factors(shape, avoided_indexes, target.get_index().into());
         // The last sources are parities, and each stands in for one lost fragment.
         let lost_ordinal = (avoided_indexes & ((1 << target.get_index()) - 1)).count_ones() as usize;
         let (parity_index, _) = factors[data_count - 1 - lost_ordinal];

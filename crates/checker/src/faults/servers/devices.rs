@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use epochstore_client::PoolStatus;
-use epochstore_protocol::{DeviceState, DeviceStatus, PARITY_FRAGMENT_COUNT};
+use epochstore_protocol::{DeviceState, DeviceStatus, PARITY_COUNT_MIN};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -72,7 +72,7 @@ impl Injector<'_> {
             set_device_fault(cluster, victim, fault, Some(directory))?;
             failed_directories.push(directory.clone());
         }
-        if victims.len() < PARITY_FRAGMENT_COUNT {
+        if victims.len() < PARITY_COUNT_MIN {
             let other = (victims[0] + 1) % cluster.get_server_count();
             cluster.kill_server(other)?;
             self.sleep_up_to(OUTAGE_MAX).await;
