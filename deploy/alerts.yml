@@ -9,10 +9,10 @@ groups:
         annotations:
           summary: "Some groups of {{ $labels.job }} have no leader that Prometheus can scrape. Run `epochstore status`."
       - alert: EpochstoreNoRedundancyLeft
-        expr: max by (job) (epochstore_missing_fragments_max) >= 2
+        expr: min by (job) (epochstore_spare_fragments_min) == 0
         labels: {severity: critical}
         annotations:
-          summary: "A stripe of {{ $labels.job }} lacks {{ $value }} fragments. Do not stop another server."
+          summary: "A stripe of {{ $labels.job }} cannot lose another fragment. Do not stop another server."
       - alert: EpochstoreServersDown
         expr: max by (job) (epochstore_servers_down) > 0
         for: 5m

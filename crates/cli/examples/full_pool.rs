@@ -54,7 +54,7 @@ fn compute_snapshot_epoch(model: DiscardedCheckpoints, checkpoint: u32) -> Epoch
 fn build_index(model: DiscardedCheckpoints, scope: StripeScope, members: &[ServerId]) -> Result<GroupIndex> {
     let (mut index, mut cursor, mut retention) =
         (GroupIndex::default(), ArchiveCursor::default(), Retention::default());
-    let shape = StripeShape { payload_bytes: UNIT_BYTES, data_count: model.width - PARITY_COUNT_MIN as u8, parity_count: 2 };
+    let shape = Redundancy::DEFAULT.limit_width(model.width.into()).create_shape(UNIT_BYTES);
     let unit_seconds = f64::from(DiscardedCheckpoints::DURATION_SECONDS) / f64::from(DiscardedCheckpoints::UNIT_COUNT);
     for checkpoint in 0..model.checkpoint_count {
         let (object, pin) = (ObjectId(checkpoint.into()), compute_snapshot_epoch(model, checkpoint));
@@ -86,7 +86,7 @@ fn build_index(model: DiscardedCheckpoints, scope: StripeScope, members: &[Serve
         retention.pins.push(pin);
         retention.horizon = pin.add_ticks(1);
         commit_mutation(Vec::new(), Mutation::PunchObject(object), retention.horizon)?;
-        while let Some(step) = index.plan_retention(scope.container, &retention, shape.data_count) {
+        while let Some(step) = index.plan_retention(scope.container, &retention, shape.get_redundancy()) {
             index.apply_retention(&step);
         }
         while let Some(step) = index.plan_archiving(scope.container, &mut cursor) {

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PARITY_COUNT_MIN,
-    PoolMap, PoolReply, PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus,
-    SlowEvidence, StorageStatus, TargetSpace,
+    CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PoolMap, PoolReply,
+    PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus, SlowEvidence, StorageStatus,
+    TargetSpace,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -143,6 +143,13 @@ pub struct ContainerSpace {
     pub id: ContainerId,
     /// Its name. Absent if the container is being deleted or the pool service did not answer.
     pub name: Option<String>,
+    /// Its redundancy, such as `16+2`. Absent like `name`.
+    pub redundancy: Option<String>,
+    /// Lower bound of the further servers that can fail at once with its data still readable. A count of 3 excludes the
+    /// failure of three [`PoolStatus::service_voters`], after which the data is intact, but the pool does not serve.
+    pub tolerated_failure_count: usize,
+    /// The same for whole fault domains, whichever they are, and without an exception.
+    pub tolerated_domain_failure_count: usize,
     /// Its history window.
     pub history_window_seconds: f64,
     /// Count of snapshots.
@@ -334,13 +341,13 @@ fn aggregate_status(
         ordered_reports.iter().flat_map(|report| &report.groups).map(|group| (group.group, group)).collect();
     status.unserved_group_count = status.group_count.saturating_sub(groups.len());
     status.add_groups(groups.values().copied(), records);
-    let missing_count_max = groups.values().map(|group| group.missing_fragment_count_max).max().unwrap_or(0);
-    status.has_unreadable_stripes = usize::from(missing_count_max) > PARITY_COUNT_MIN;
+    status.has_unreadable_stripes = groups.values().any(|group| group.has_unreadable_stripes);
     let unfinished = groups.values().filter(|group| {
         group.degraded_stripe_count + group.misplaced_stripe_count > 0 || group.unverified_holder_count > 0
     });
-    let obstacles =
-        unfinished.filter_map(|group| Some((group.missing_fragment_count_max, group.rebuild_obstacle.as_ref()?)));
+    let obstacles = unfinished.filter_map(|group| {
+        Some(((group.has_unreadable_stripes, group.missing_fragment_count_max), group.rebuild_obstacle.as_ref()?))
+    });
     status.rebuild_obstacle =
         obstacles.max_by_key(|(missing_count, _)| *missing_count).map(|(_, obstacle)| obstacle.clone());
 
@@ -367,7 +374,7 @@ fn aggregate_status(
         let names = status.containers_with_lost_index.join(", ");
         status.problems.push(format!("lost index; copy what is readable to new containers, and delete these: {names}"));
     }
-    status.set_tolerance(placement, &Vec::from_iter(groups.into_values()), unreported_count);
+    status.set_tolerance(placement, &Vec::from_iter(groups.into_values()), records, unreported_count);
     status.health = assess_health(&status);
     status
 }
@@ -394,6 +401,7 @@ impl PoolStatus {
             let space = ContainerSpace {
                 id: record.id,
                 name: Some(record.name.clone()),
+                redundancy: Some(record.options.redundancy.to_string()),
                 history_window_seconds: record.options.history_window.as_secs_f64(),
                 snapshot_count: record.snapshots.len(),
                 ..ContainerSpace::default()
@@ -443,12 +451,17 @@ fn resolve_metrics_address(metrics_address: &str, server_address: &str) -> Optio
 #[cfg(test)]
 mod tests {
     use epochstore_protocol::{
-        ContainerUsage, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolParameters, ServerEntry,
+        ContainerOptions, ContainerUsage, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolParameters,
+        Redundancy, Retention, ServerEntry, StripeTolerance,
     };
 
     use super::*;
 
     const MAP_VERSION: MapVersion = MapVersion(3);
+
+    fn set_tolerance(report: &mut ServerStatus, container: u32, server_count: u8, domain_count: u8) {
+        report.groups[0].tolerances.insert(ContainerId(container), StripeTolerance { server_count, domain_count });
+    }
 
     /// Returns a healthy pool of six servers, of which each leads one group with ten index entries.
     fn make_pool() -> (PoolMap, Vec<ServerStatus>) {
@@ -491,7 +504,39 @@ mod tests {
             catalog_usage: vec![],
             quotas: Arc::default(),
         };
-        aggregate_status(&Placement::new(Arc::new(map.clone())), reports, Some(service), &[])
+        aggregate_status(
+            &Placement::new(Arc::new(map.clone())),
+            reports,
+            Some(service),
+            &[make_record(1, 2), make_record(2, 3)],
+        )
+    }
+
+    fn make_record(id: u32, parity_count: u8) -> Arc<ContainerRecord> {
+        let options = ContainerOptions { redundancy: Redundancy::new(3, parity_count), ..Default::default() };
+        let (name, retention) = (format!("run-{id}"), Retention::default());
+        Arc::new(ContainerRecord { id: ContainerId(id), name, options, snapshots: Vec::new(), retention })
+    }
+
+    #[test]
+    fn a_container_tolerates_what_its_parities_and_the_pool_allow() {
+        type InjectFault = fn(&mut PoolMap, &mut Vec<ServerStatus>);
+        let faults: [(InjectFault, [usize; 3]); 6] = [
+            (|_, _| (), [2, 2, 3]),
+            (|_, reports| set_tolerance(&mut reports[1], 2, 2, 2), [2, 2, 2]),
+            (|_, reports| set_tolerance(&mut reports[1], 2, 0, 0), [0, 2, 0]),
+            (|_, reports| set_tolerance(&mut reports[1], 1, 1, 1), [1, 1, 3]),
+            (|_, reports| reports[1].groups[0].unverified_holder_count = 1, [1, 1, 2]),
+            (|map, _| map.servers[5].state = ServerState::Draining, [2, 2, 2]),
+        ];
+        for (inject_fault, expected_counts) in faults {
+            let (mut map, mut reports) = make_pool();
+            inject_fault(&mut map, &mut reports);
+            let status = aggregate_with_service(&map, &reports);
+            let [two, three] = [0, 1].map(|index| status.containers[index].tolerated_failure_count);
+            assert_eq!([status.tolerated_failure_count, two, three], expected_counts);
+            assert!(status.containers[1].tolerated_domain_failure_count <= three.min(2));
+        }
     }
 
     #[test]
@@ -508,7 +553,7 @@ mod tests {
     fn tolerated_failure_count_follows_missing_fragments_and_unserved_groups() {
         let (map, mut reports) = make_pool();
         assert_eq!(aggregate_with_service(&map, &reports).tolerated_failure_count, 2);
-        reports[1].groups[0].missing_fragment_count_max = 1;
+        set_tolerance(&mut reports[1], 1, 1, 1);
         assert_eq!(aggregate_with_service(&map, &reports).tolerated_failure_count, 1);
         let status = aggregate_with_service(&map, &reports[..5]);
         assert_eq!((status.tolerated_failure_count, status.unserved_group_count), (0, 1));
@@ -533,7 +578,6 @@ mod tests {
         ];
         let actual = faults.map(|(inject_fault, _)| {
             let (mut map, mut reports) = make_pool();
-            reports.iter_mut().for_each(|report| report.groups[0].tolerated_domain_failure_count = 2);
             inject_fault(&mut map, &mut reports);
             let status = aggregate_with_service(&map, &reports);
             [status.tolerated_failure_count, status.tolerated_domain_failure_count]
@@ -549,8 +593,7 @@ mod tests {
         {
             let (mut map, mut reports) = make_pool();
             map.servers.iter_mut().zip(domains.chars()).for_each(|(entry, name)| entry.fault_domain = name.into());
-            reports.iter_mut().for_each(|report| report.groups[0].tolerated_domain_failure_count = 2);
-            reports[3].groups[0].tolerated_domain_failure_count = group_domain_count;
+            set_tolerance(&mut reports[3], 1, 2, group_domain_count);
             let status = aggregate_with_service(&map, &reports);
             assert_eq!(status.tolerated_domain_failure_count, expected_count, "{domains}");
             assert_eq!(aggregate_with_service(&map, &reports[..5]).tolerated_domain_failure_count, 0);

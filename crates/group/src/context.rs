@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_placement::Placement;
-use epochstore_protocol::{Redundancy, 
-    Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, ReplicaKey, ReplicaWrite,
-    Result, RetentionPressure, Rope, ServerId, ServerInstance, UsageLevels, encode,
+use epochstore_protocol::{
+    Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, Redundancy, ReplicaKey,
+    ReplicaWrite, Result, RetentionPressure, Rope, ServerId, ServerInstance, UsageLevels, encode,
 };
 
 use crate::entry::LogPosition;
@@ -132,7 +132,7 @@ impl Context {
     /// Returns the most fragments that a new stripe of `group` can have under the map.
     pub fn limit_redundancy(&self, group: GroupId, redundancy: Redundancy) -> Redundancy {
         let layout = self.get_placement(group).map(|placement| placement.get_layout(group));
-layout.map_or(redundancy.limit_data_count(1), |layout| layout.limit_redundancy(redundancy))
+        layout.map_or(redundancy.limit_data_count(1), |layout| layout.limit_redundancy(redundancy))
     }
 
     /// Returns the current instance of `server` if the map expects it to answer.

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use epochstore_index::GroupIndex;
-use epochstore_protocol::{Redundancy, ChunkRegion, Epoch};
+use epochstore_protocol::{ChunkRegion, Epoch, Redundancy};
 use fixtures::*;
 use rand::prelude::*;
 

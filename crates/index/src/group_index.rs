@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochstore_protocol::{Redundancy, 
-    CommitId, ContainerId, ContainerUsage, Epoch, FragmentId, Mutation, Query, QueryResult, Result, Retention,
-    ServerId, StripeId, StripeLocation, ValueKey,
+use epochstore_protocol::{
+    CommitId, ContainerId, ContainerUsage, Epoch, FragmentId, Mutation, Query, QueryResult, Redundancy, Result,
+    Retention, ServerId, StripeId, StripeLocation, ValueKey,
 };
 
 use crate::container::Container;

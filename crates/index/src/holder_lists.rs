@@ -82,14 +82,17 @@ impl HolderLists {
         if holders.get(index) == Some(&change.old_holder) && !holders.contains(&change.new_holder) {
             holders[index] = change.new_holder;
             let new_slot = self.acquire_list(&holders, self.get_parity_count(*slot));
-self.release_list(std::mem::replace(slot, new_slot));
+            self.release_list(std::mem::replace(slot, new_slot));
         }
         holders.get(index) == Some(&change.new_holder)
     }
 
     /// Checks that each list can be that of a stripe with fragments.
     pub fn validate_widths(&self) -> Result<()> {
-        let is_valid = |list: &HolderList| (usize::from(list.parity_count) + 1..=MEMBER_COUNT_MAX).contains(&list.holders.len()) && list.holders.iter().all_unique();
+        let is_valid = |list: &HolderList| {
+            (usize::from(list.parity_count) + 1..=MEMBER_COUNT_MAX).contains(&list.holders.len())
+                && list.holders.iter().all_unique()
+        };
         ensure_consistent(self.slab.iter_from(0).all(|(_, list)| is_valid(list)), "a holder list fits no stripe")
     }
 
@@ -111,7 +114,8 @@ self.release_list(std::mem::replace(slot, new_slot));
         let is_complete = references.all(|slot| self.slab.get_mut(slot).map(|list| list.stripe_count += 1).is_some());
         ensure_consistent(is_complete, "a stripe's holder list is missing")?;
         self.slab.iter_from(0).try_for_each(|(slot, list)| {
-            let is_distinct = self.slots[get_table_index(list.parity_count)].insert(list.holders.clone(), slot).is_none();
+            let is_distinct =
+                self.slots[get_table_index(list.parity_count)].insert(list.holders.clone(), slot).is_none();
             ensure_consistent(is_distinct && list.stripe_count > 0, "a holder list is repeated or unused")
         })
     }

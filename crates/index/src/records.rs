@@ -1,9 +1,9 @@
 //! The records of background work: what a leader plans, and what its log then stores.
 
 use bytes::Bytes;
-use epochstore_protocol::{Redundancy, 
-    ChunkRegion, ContainerId, Epoch, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId, Span,
-    StripeId, StripeLocation, StripeSlice, ValueKey,
+use epochstore_protocol::{
+    ChunkRegion, ContainerId, Epoch, Error, Extent, FragmentId, NewStripe, ObjectId, Redundancy, Result, Retention,
+    ServerId, Span, StripeId, StripeLocation, StripeSlice, ValueKey,
 };
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};

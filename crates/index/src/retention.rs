@@ -7,7 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use epochstore_protocol::{Redundancy, MEMBER_COUNT_MAX, ContainerId, ContainerUsage, Epoch, Retention, StripeLocation, Threshold, define_threshold};
+use epochstore_protocol::{
+    ContainerId, ContainerUsage, Epoch, MEMBER_COUNT_MAX, Redundancy, Retention, StripeLocation, Threshold,
+    define_threshold,
+};
 
 use crate::bounds::Bounds;
 use crate::container::Container;

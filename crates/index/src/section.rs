@@ -8,8 +8,7 @@ use std::ops::Range;
 use bytes::{Bytes, BytesMut};
 use epochstore_packed_table::PackedTable;
 use epochstore_protocol::{
-    Epoch, FRAGMENT_BYTES_MAX, Generation, ObjectId, StripeId, StripeLocation, StripeShape,
-    ValueKey,
+    Epoch, FRAGMENT_BYTES_MAX, Generation, ObjectId, StripeId, StripeLocation, StripeShape, ValueKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -121,7 +120,8 @@ impl Section {
             row[ORIGIN] =
                 ORIGINS.iter().position(|&origin| origin == stripe.origin).expect("no value is in an inline stripe")
                     as u64;
-            list_slots.extend(lists.acquire_list(&stripe.location.holders, stripe.location.shape.parity_count).to_le_bytes());
+            list_slots
+                .extend(lists.acquire_list(&stripe.location.holders, stripe.location.shape.parity_count).to_le_bytes());
         }
         Self { header, table: SectionTable::new(&rows), list_slots: list_slots.into(), stripe_count: rows.len() }
     }
@@ -163,8 +163,8 @@ impl Section {
         let get_cell = |column| self.table.get_cell(row, column);
         let (generation, sequence) = (Generation(get_cell(GENERATION) as u32), get_cell(SEQUENCE) as u32);
         let slot = self.find_list_slot(row)?;
-let (holders, parity_count) = (lists.get_holders(slot).to_vec(), lists.get_parity_count(slot));
-let data_count = holders.len() as u8 - parity_count;
+        let (holders, parity_count) = (lists.get_holders(slot).to_vec(), lists.get_parity_count(slot));
+        let data_count = holders.len() as u8 - parity_count;
         let payload_bytes = (get_cell(PAYLOAD_BYTES) as u32).clamp(1, FRAGMENT_BYTES_MAX * u32::from(data_count));
         let id = StripeId { generation, client: get_cell(CLIENT), sequence };
         Some(StripeLocation { id, shape: StripeShape { payload_bytes, data_count, parity_count }, holders })

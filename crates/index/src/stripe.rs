@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use epochstore_protocol::{Redundancy, Epoch, StripeId, StripeShape};
+use epochstore_protocol::{Epoch, Redundancy, StripeId, StripeShape};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bounds::Bounds;

@@ -2,7 +2,9 @@
 
 use std::hash::BuildHasher;
 
-use epochstore_protocol::{Redundancy, ChunkRegion, Epoch, Extent, InlineStripe, Result, ServerId, StripeId, StripeLocation};
+use epochstore_protocol::{
+    ChunkRegion, Epoch, Extent, InlineStripe, Redundancy, Result, ServerId, StripeId, StripeLocation,
+};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -267,8 +269,9 @@ impl StripeTable {
         for slot in self.slab.list_slots() {
             let stripe = &self.slab[slot];
             stripe.get_shape().validate()?;
-let has_same_parities = self.holder_lists.get_parity_count(stripe.holder_list) == stripe.redundancy.parity_count;
-ensure_consistent(has_same_parities, "a stripe and its holder list differ in their parity counts")?;
+            let has_same_parities =
+                self.holder_lists.get_parity_count(stripe.holder_list) == stripe.redundancy.parity_count;
+            ensure_consistent(has_same_parities, "a stripe and its holder list differ in their parity counts")?;
             if stripe.origin == Origin::InlineCommit {
                 let inline = inline_stripes.next().filter(|inline| inline.get_location() == self.get_location(slot));
                 let inline = inline.filter(|inline| inline.verify_payload().is_ok());

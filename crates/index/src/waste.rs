@@ -15,7 +15,9 @@
 
 use std::collections::BTreeSet;
 
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, FRAGMENT_BYTES_MAX, MEMBER_COUNT_MAX, Redundancy, StripeShape};
+use epochstore_protocol::{
+    DATA_FRAGMENT_COUNT_MAX, Epoch, FRAGMENT_BYTES_MAX, MEMBER_COUNT_MAX, Redundancy, StripeShape,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::rewrite::is_full_rewrite;
@@ -84,8 +86,8 @@ impl WasteTracker {
     }
 
     pub fn get_redundancy(&self) -> Redundancy {
-self.redundancy
-}
+        self.redundancy
+    }
 
     pub fn get_data_count_max(&self) -> u8 {
         self.redundancy.data_count
@@ -127,7 +129,9 @@ self.redundancy
 
     /// Returns whether `stripe` is below the full width and in a tier. Logged archive steps replay through this.
     pub fn is_worth_widening(&self, stripe: &Stripe) -> bool {
-        stripe.redundancy.data_count < self.redundancy.data_count && !is_intact_full_rewrite(stripe) && self.find_tier(stripe).is_some()
+        stripe.redundancy.data_count < self.redundancy.data_count
+            && !is_intact_full_rewrite(stripe)
+            && self.find_tier(stripe).is_some()
     }
 
     /// Returns whether a stripe with `shape` is below the full width, and in a tier even without dead bytes.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_group::{LeaderView, MaintenanceCommand};
-use epochstore_index::{StripeCursor, HolderList};
+use epochstore_index::{HolderList, StripeCursor};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, Error, FragmentId, FragmentRequest, GroupId, Response, Result, ServerId, ServerInstance,

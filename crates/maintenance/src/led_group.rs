@@ -115,6 +115,9 @@ impl GroupServers {
 
     /// Returns whether the index names a holder that was unknown here: a member under a map that this server skipped.
     pub fn has_new_holder(&self, view: LeaderView<'_>) -> bool {
-        view.index.iter_holder_lists().flat_map(|(_, list)| list.holders.iter()).any(|holder| !self.servers.contains(holder))
+        view.index
+            .iter_holder_lists()
+            .flat_map(|(_, list)| list.holders.iter())
+            .any(|holder| !self.servers.contains(holder))
     }
 }

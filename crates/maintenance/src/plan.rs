@@ -2,7 +2,7 @@
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    FragmentMove, GroupId, Redundancy, DATA_FRAGMENT_COUNT_MAX, PoolMap, ServerEntry, ServerId, StripeLocation,
+    DATA_FRAGMENT_COUNT_MAX, FragmentMove, GroupId, PoolMap, Redundancy, ServerEntry, ServerId, StripeLocation,
 };
 
 /// The work that gives a stripe full redundancy on the group's members.
@@ -41,14 +41,13 @@ pub fn plan_repair(
     damaged_holders: &[ServerId],
 ) -> RepairPlan {
     let (map, parity_count) = (placement.get_map(), stripe.shape.parity_count);
-let layout = placement.get_layout(group).adapt_to_parity_count(parity_count);
+    let layout = placement.get_layout(group).adapt_to_parity_count(parity_count);
     let unreadable_count = count_unreadable_fragments(map, &stripe.holders, damaged_holders);
     if unreadable_count > parity_count.into() || layout.get_stripe_width_max() <= parity_count.into() {
         return RepairPlan::Blocked;
     }
     // A slow member may lack the space for a fragment.
-    let is_usable =
-        |&member: &ServerId| !layout.is_avoided(member);
+    let is_usable = |&member: &ServerId| !layout.is_avoided(member);
     let mut holders = stripe.holders.clone();
     let mut moves = Vec::new();
     for (index, &holder) in (0..).zip(&stripe.holders) {
@@ -61,7 +60,9 @@ let layout = placement.get_layout(group).adapt_to_parity_count(parity_count);
             }
         };
         let Some(destination) = destination else {
-            return RepairPlan::Rewrite(layout.limit_redundancy(Redundancy::new(DATA_FRAGMENT_COUNT_MAX as u8, parity_count)));
+            return RepairPlan::Rewrite(
+                layout.limit_redundancy(Redundancy::new(DATA_FRAGMENT_COUNT_MAX as u8, parity_count)),
+            );
         };
         holders[usize::from(index)] = destination;
         moves.push(FragmentMove { index, destination });

@@ -12,8 +12,7 @@ use std::time::Duration;
 use epochstore_group::{MaintenanceCommand, Relocation};
 use epochstore_index::HolderList;
 use epochstore_protocol::{
-    ContainerId, Error, FragmentMove, Result, ServerId, StripeLocation, StripeScope, Threshold,
-    define_threshold,
+    ContainerId, Error, FragmentMove, Result, ServerId, StripeLocation, StripeScope, Threshold, define_threshold,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
 use tokio::sync::{Notify, mpsc, watch};
@@ -207,10 +206,7 @@ impl<'a> Rebuild<'a> {
         is_selected: impl Fn(&HolderList) -> bool + Copy + Send,
     ) -> Result<()> {
         let group = self.group.id;
-        if !self
-            .context
-            .read_group(group, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))?
-        {
+        if !self.context.read_group(group, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))? {
             return Ok(());
         }
         let pages = self.context.scan_stripes(group, is_selected);
@@ -305,9 +301,7 @@ impl<'a> Rebuild<'a> {
                 let source_indexes = sources.map(|(index, _)| index).collect();
                 self.store_moves(scope, &stripe, source_indexes, moves, &mut relocations).await
             }
-            RepairPlan::Rewrite(redundancy) => {
-                rewrite_stripe(self.context, class, scope, stripe.id, redundancy).await
-            }
+            RepairPlan::Rewrite(redundancy) => rewrite_stripe(self.context, class, scope, stripe.id, redundancy).await,
         };
         match result {
             Err(_) if self.context.is_stripe_freed(scope, stripe.id) => Ok(None),

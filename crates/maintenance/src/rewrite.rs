@@ -96,9 +96,9 @@ pub(crate) async fn rewrite_stripe(
     stripe: StripeId,
     redundancy: Redundancy,
 ) -> Result<()> {
-    while let Some(plan) = context
-        .read_group(scope.group, |view| view.index.plan_stripe_rewrite(scope.container, stripe, redundancy.data_count))??
-    {
+    while let Some(plan) = context.read_group(scope.group, |view| {
+        view.index.plan_stripe_rewrite(scope.container, stripe, redundancy.data_count)
+    })?? {
         execute_plan(context, class, scope, plan, redundancy).await?;
     }
     if context.is_stripe_freed(scope, stripe) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use epochstore_group::LeaderView;
 use epochstore_index::HolderList;
 use epochstore_placement::Placement;
-use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PARITY_COUNT_MIN, ServerId};
+use epochstore_protocol::{ContainerId, GroupId, GroupStatus, MaintenanceStatus, ServerId, StripeTolerance};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -87,11 +87,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let (placement, catalog) = (context.get_placement(), context.get_catalog());
     let (map, layout) = (placement.get_map(), placement.get_layout(group));
     let led_group = context.get_group(group).filter(|_| layout.get_leader() == Some(context.instance.server))?;
-    // The index replicas are members, and tolerate as many losses as a stripe.
-    let tolerated_domain_failure_count = placement
-        .count_tolerated_domain_failures(layout.get_regular_members().iter().copied(), PARITY_COUNT_MIN)
-        as u8;
-    let mut status = GroupStatus { group, tolerated_domain_failure_count, ..GroupStatus::default() };
+    let mut status = GroupStatus { group, ..GroupStatus::default() };
 
     let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;
     let damage = led_group.damage.lock();
@@ -107,9 +103,9 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
             status.unverified_holder_count += u32::from(view.has_witness);
             status.last_lost_container = view.last_lost_container;
-            for (_, &HolderList { ref holders, stripe_count, .. }) in view.index.iter_holder_lists() {
+            for (container, &HolderList { ref holders, parity_count, stripe_count }) in view.index.iter_holder_lists() {
                 status.holders.extend(holders.iter());
-                record_redundancy(&mut status, &placement, holders, &[], stripe_count);
+                record_redundancy(&mut status, &placement, (container, holders, parity_count), &[], stripe_count);
                 if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {
                     status.misplaced_stripe_count += stripe_count;
                 }
@@ -130,11 +126,11 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
         unverified.iter().flatten().filter(|holder| status.holders.contains(&holder.server)).count() as u32;
     status.holders.extend(&layout.replicas);
     status.pending_delete_count += context.deletes.get_pending_count(group);
-    if usize::from(status.missing_fragment_count_max) > PARITY_COUNT_MIN {
+    if status.has_unreadable_stripes {
         let absent: Vec<_> =
             status.holders.iter().filter(|&&holder| !is_reachable(map, holder)).map(|holder| holder.0).collect();
         status.rebuild_obstacle = Some(format!(
-            "stripes lack more than {PARITY_COUNT_MIN} fragments; their absent holders are servers {absent:?}"
+            "stripes lack more fragments than they have parities; their absent holders are servers {absent:?}"
         ));
     }
     Some(status)
@@ -156,7 +152,8 @@ fn count_damaged_stripes(
             for ((container, stripe), damaged_holders) in &page {
                 let Some(stripe) = view.index.get_stripe(*container, *stripe) else { continue };
                 let is_uncounted = count_unreadable_fragments(placement.get_map(), &stripe.holders, &[]) == 0;
-                record_redundancy(status, placement, &stripe.holders, damaged_holders, u64::from(is_uncounted));
+                let stripes = (*container, &stripe.holders[..], stripe.shape.parity_count);
+                record_redundancy(status, placement, stripes, damaged_holders, u64::from(is_uncounted));
                 all_damaged_holders.extend(
                     damaged_holders.iter().copied().filter(|&holder| is_reachable(placement.get_map(), holder)),
                 );
@@ -170,16 +167,19 @@ fn count_damaged_stripes(
 fn record_redundancy(
     status: &mut GroupStatus,
     placement: &Placement,
-    holders: &[ServerId],
+    (container, holders, parity_count): (ContainerId, &[ServerId], u8),
     damaged_holders: &[ServerId],
     stripe_count: u64,
 ) {
     let map = placement.get_map();
     let unreadable_count = count_unreadable_fragments(map, holders, damaged_holders);
     let readable_holders = holders.iter().copied().filter(|&holder| is_readable(map, holder, damaged_holders));
-    let loss_count_max = PARITY_COUNT_MIN.saturating_sub(unreadable_count);
-    let domain_count = placement.count_tolerated_domain_failures(readable_holders, loss_count_max);
-    status.tolerated_domain_failure_count = status.tolerated_domain_failure_count.min(domain_count as u8);
+    let server_count = parity_count.saturating_sub(unreadable_count as u8);
+    let domain_count = placement.count_tolerated_domain_failures(readable_holders, server_count.into()) as u8;
+    let tolerance = status.tolerances.entry(container).or_insert(StripeTolerance { server_count, domain_count });
+    tolerance.server_count = tolerance.server_count.min(server_count);
+    tolerance.domain_count = tolerance.domain_count.min(domain_count);
+    status.has_unreadable_stripes |= unreadable_count > parity_count.into();
     if unreadable_count > 0 {
         status.degraded_stripe_count += stripe_count;
         status.missing_fragment_count_max = status.missing_fragment_count_max.max(unreadable_count as u8);

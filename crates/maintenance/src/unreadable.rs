@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use epochstore_index::HolderList;
 use epochstore_protocol::{
-    Epoch, GroupId, GroupReply, MapVersion, PoolMap, Result, ServerId, UnreadableSearch, decode,
-    encode,
+    Epoch, GroupId, GroupReply, MapVersion, PoolMap, Result, ServerId, UnreadableSearch, decode, encode,
 };
 
 use crate::Maintenance;
@@ -34,7 +33,11 @@ impl Maintenance {
             let is_unknown = |holder| is_inventory_unknown(placement.get_map(), damage, holder, trusted_version);
             let may_be_unreadable = |holders: &[ServerId], parity_count: u8, damaged_holders: &[ServerId]| {
                 let unknown_holders = holders.iter().copied().filter(|&holder| is_unknown(holder));
-                is_unreadable(holders, parity_count, &Vec::from_iter(unknown_holders.chain(damaged_holders.iter().copied())))
+                is_unreadable(
+                    holders,
+                    parity_count,
+                    &Vec::from_iter(unknown_holders.chain(damaged_holders.iter().copied())),
+                )
             };
             let suspects = damage.list_possibly_damaged_holders();
             let is_selected = |list: &HolderList| may_be_unreadable(&list.holders, list.parity_count, &suspects);

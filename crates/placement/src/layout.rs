@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use epochstore_protocol::{Redundancy, MEMBER_COUNT_MAX, ServerId, StripeId};
+use epochstore_protocol::{MEMBER_COUNT_MAX, Redundancy, ServerId, StripeId};
 use smallvec::SmallVec;
 
 use crate::hash::choose_index;

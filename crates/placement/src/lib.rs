@@ -147,6 +147,12 @@ impl Placement {
         self.get_table().get_domains().count_tolerated_failures(servers.into_iter(), loss_count_max)
     }
 
+    /// Returns the most members of `group` that one fault domain has. No new stripe has more holders in one.
+    pub fn count_members_per_domain(&self, group: GroupId) -> usize {
+        let members = self.find_layout(group).map(GroupLayout::get_regular_members).unwrap_or_default();
+        self.get_table().get_domains().count_in_largest_domain(members)
+    }
+
     /// Compares the slots of the servers that are up with their weights.
     pub fn compute_balance(&self) -> Balance {
         let rows =

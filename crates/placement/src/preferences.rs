@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use epochstore_protocol::{
-    GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PlacementTable, PoolMap, ServerEntry,
-    ServerId, TableRow,
+    GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PlacementTable, PoolMap, ServerEntry, ServerId,
+    TableRow,
 };
 
 use crate::domains::FaultDomains;

@@ -59,6 +59,6 @@ pub(crate) fn add_substitutes(
     substitution.stripe_width_max = layout.choose_holders(stripe, regular_member_count).count();
     layout.substitution = Some(substitution);
     if let Cow::Owned(adapted) = layout.adapt_to_parity_count(PARITY_COUNT_MIN as u8) {
-*layout = adapted;
-}
+        *layout = adapted;
+    }
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Claims, CredentialId, Error, MapVersion, PARITY_COUNT_MIN, PoolMap, Request, Response, Result, ServerState,
-    decode, get_version_text,
+    Claims, CredentialId, Error, MapVersion, PARITY_COUNT_MIN, PoolMap, Request, Response, Result, ServerState, decode,
+    get_version_text,
 };
 use epochstore_transport::{Connector, Credential, Responder, Service, bind_listener, serve};
 use futures::{StreamExt, stream};

@@ -48,7 +48,11 @@ pub struct ContainerOptions {
 impl ContainerOptions {
     /// Returns the redundancy with which a client stores a write of `byte_count` bytes.
     pub fn choose_redundancy(&self, byte_count: usize) -> Redundancy {
-        if byte_count < self.replicate_below_bytes as usize { self.redundancy.limit_data_count(1) } else { self.redundancy }
+        if byte_count < self.replicate_below_bytes as usize {
+            self.redundancy.limit_data_count(1)
+        } else {
+            self.redundancy
+        }
     }
 }
 

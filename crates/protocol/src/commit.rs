@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkRegion, CommitId, ContainerId, Epoch, Error, GroupId, NewStripe, ObjectId, Result, Span, StripeId,
-    StripeLocation, Redundancy, compute_crc32c, encode,
+    ChunkRegion, CommitId, ContainerId, Epoch, Error, GroupId, NewStripe, ObjectId, Redundancy, Result, Span, StripeId,
+    StripeLocation, compute_crc32c, encode,
 };
 
 /// Upper bound of the length of a dkey or an akey.

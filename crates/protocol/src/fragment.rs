@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{MEMBER_COUNT_MAX, Redundancy,
-    ContainerId, Error, Generation, GroupId, RepairOrder, Result, ServerId, ServerInstance, Span, StridedSpan, StripeId,
+use crate::{
+    ContainerId, Error, Generation, GroupId, MEMBER_COUNT_MAX, Redundancy, RepairOrder, Result, ServerId,
+    ServerInstance, Span, StridedSpan, StripeId,
 };
 
 /// Upper bound of the payload bytes in one fragment, checksums excluded.

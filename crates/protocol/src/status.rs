@@ -1,6 +1,6 @@
 //! What a server reports about itself and the groups that it leads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -128,6 +128,15 @@ pub struct ContainerUsage {
     pub pending_aggregation_epoch: Option<Epoch>,
 }
 
+/// How many more failures at once leave all stripes of a container in one group readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeTolerance {
+    /// Failures of servers.
+    pub server_count: u8,
+    /// Failures of whole fault domains, whichever they are.
+    pub domain_count: u8,
+}
+
 /// The state of a group, as its serving leader reports it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
@@ -141,8 +150,10 @@ pub struct GroupStatus {
     pub misplaced_stripe_count: u64,
     /// The most fragments that any one stripe lacks.
     pub missing_fragment_count_max: u8,
-    /// How many more fault domains can fail at once with the index, all stored stripes and all new ones still readable.
-    pub tolerated_domain_failure_count: u8,
+    /// Whether a stripe lacks more fragments than it has parities.
+    pub has_unreadable_stripes: bool,
+    /// The tolerance of each container that has stripes.
+    pub tolerances: BTreeMap<ContainerId, StripeTolerance>,
     /// Count of holders whose inventory has not been compared with the index since they or the leader started,
     /// and of index replicas that have yet to receive the index.
     pub unverified_holder_count: u32,

@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Catalog, DeviceState, DeviceStatus, GroupStatus, PoolMap, ServerState, ServerStatus, StorageStatus,
+    Catalog, DeviceState, DeviceStatus, GroupStatus, PARITY_COUNT_MAX, PoolMap, ServerState, ServerStatus,
+    StorageStatus,
 };
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
@@ -209,6 +210,9 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
     let degraded_count = sum_groups(|group| group.degraded_stripe_count);
     let misplaced_count = sum_groups(|group| group.misplaced_stripe_count);
     let missing_count_max = groups.iter().map(|group| u64::from(group.missing_fragment_count_max)).max().unwrap_or(0);
+    let tolerances = groups.iter().flat_map(|group| group.tolerances.values());
+    let spare_count_min =
+        tolerances.map(|tolerance| tolerance.server_count.into()).fold(PARITY_COUNT_MAX as u64, u64::min);
     let integers = [
         ("map_version", "Version of this server's pool map.", map.version.0),
         ("servers_up", "Servers that are up in this server's map.", count_servers(ServerState::is_up)),
@@ -228,6 +232,7 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
         ("degraded_stripes", "Stripes of the served groups that lack a fragment.", degraded_count),
         ("misplaced_stripes", "Stripes of the served groups with a fragment on a non-member.", misplaced_count),
         ("missing_fragments_max", "The most fragments that one stripe of the served groups lacks.", missing_count_max),
+        ("spare_fragments_min", "The fewest further fragments that one such stripe can lose.", spare_count_min),
         ("fragments", "Stored fragments.", storage.fragment_count),
         ("stored_bytes", "Bytes of stored fragments.", storage.stored_bytes),
         ("used_bytes", "Bytes of segments in use.", storage.used_bytes),

@@ -8,9 +8,7 @@ mod batch;
 use std::pin::Pin;
 
 use bytes::Bytes;
-use epochstore_protocol::{
-    FragmentRequest, GatherRequest, Result, StridedSpan, StripeId, StripeLocation, StripeScope,
-};
+use epochstore_protocol::{FragmentRequest, GatherRequest, Result, StridedSpan, StripeId, StripeLocation, StripeScope};
 use epochstore_stripe::{BLOCK_BYTES, FragmentGather, GatherDecoding};
 use epochstore_transport::Reply;
 

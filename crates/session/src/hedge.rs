@@ -263,8 +263,8 @@ impl<'a> HolderMonitor<'a> {
     }
 
     pub fn can_decode_without(&self, indexes: u32) -> bool {
- self.location.shape.can_decode_without(indexes)
-}
+        self.location.shape.can_decode_without(indexes)
+    }
 
     fn classify_holders(&mut self) {
         let (session, placement) = (self.session, self.session.get_placement());
@@ -291,14 +291,17 @@ impl<'a> HolderMonitor<'a> {
         let wait_duration = self.round.start_time.elapsed();
         let Some(hedge_delay) = shared.options.hedge_delay else { return wait_duration };
         let latency = shared.hedge_history.0.lock().latency.unwrap_or(INITIAL_LATENCY).max(self.round.last_latency);
-        let delay_factor = if self.round.reply_count > self.location.shape.parity_count.into() { 1 } else { self.cost.delay_factor };
+        let delay_factor =
+            if self.round.reply_count > self.location.shape.parity_count.into() { 1 } else { self.cost.delay_factor };
         let threshold = hedge_delay.saturating_mul(delay_factor.max(1)).max(latency * LATE_LATENCY_FACTOR);
         if wait_duration < threshold {
             return (threshold - wait_duration).min(wait_duration * 2);
         }
         // More silent holders than parities indicate overload.
-        let is_overloaded = || !self.can_decode_without(self.find_silent_indexes(threshold / 2) & !self.bypassed_indexes);
-        if awaited_indexes == 0 || !self.can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded() {
+        let is_overloaded =
+            || !self.can_decode_without(self.find_silent_indexes(threshold / 2) & !self.bypassed_indexes);
+        if awaited_indexes == 0 || !self.can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded()
+        {
             return wait_duration / 4;
         }
         let is_unresponsive = awaited_indexes & !self.find_silent_indexes(FREE_HEDGE_TIMEOUT) == 0;

@@ -8,7 +8,10 @@ mod fused;
 
 use std::sync::OnceLock;
 
-use epochstore_protocol::{PARITY_COUNT_MAX, StripeShape, DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, StripeId, compute_crc32c};
+use epochstore_protocol::{
+    DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, PARITY_COUNT_MAX, PARITY_COUNT_MIN, StripeId, StripeShape,
+    compute_crc32c,
+};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 
 /// Overwrites two or three `parities` with those of two or more blocks of their length. Returns the CRCs of `data` and

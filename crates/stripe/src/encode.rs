@@ -7,8 +7,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{PARITY_COUNT_MAX, 
-    DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, StripeId, StripeShape, Threshold, compute_crc32c, define_threshold,
+use epochstore_protocol::{
+    DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, PARITY_COUNT_MAX, StripeId, StripeShape, Threshold, compute_crc32c,
+    define_threshold,
 };
 use smallvec::SmallVec;
 

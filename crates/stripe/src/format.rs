@@ -12,7 +12,9 @@
 
 use std::ops::Range;
 
-use epochstore_protocol::{Redundancy, Error, FRAGMENT_BYTES_MAX, FragmentId, Result, StripeId, StripeShape, compute_crc32c};
+use epochstore_protocol::{
+    Error, FRAGMENT_BYTES_MAX, FragmentId, Redundancy, Result, StripeId, StripeShape, compute_crc32c,
+};
 
 use crate::crc_concatenation::concatenate_crcs;
 

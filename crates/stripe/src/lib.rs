@@ -11,7 +11,7 @@ mod format;
 mod gather;
 mod reader;
 
-use epochstore_protocol::{MEMBER_COUNT_MAX, FRAGMENT_BYTES_MAX, Redundancy, StripeShape};
+use epochstore_protocol::{FRAGMENT_BYTES_MAX, MEMBER_COUNT_MAX, Redundancy, StripeShape};
 
 pub use crate::buffer::{Buffer, PageSize, count_free_buffer_bytes, limit_free_buffers, release_buffers};
 pub use crate::encode::{EncodedFragment, encode_stripe};

@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{PARITY_COUNT_MAX, Error, FragmentId, MEMBER_COUNT_MAX, Result, Span, StripeId, StripeShape, compute_crc32c};
+use epochstore_protocol::{
+    Error, FragmentId, MEMBER_COUNT_MAX, PARITY_COUNT_MAX, Result, Span, StripeId, StripeShape, compute_crc32c,
+};
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
@@ -92,7 +94,14 @@ impl StripeReader {
                 fragments[index].planned |= 1 << block;
             }
         }
-        Ok(Self { id, geometry, ranges: payload_ranges.into(), fragments, rejected_indexes: 0, first_mismatch_indexes: 0 })
+        Ok(Self {
+            id,
+            geometry,
+            ranges: payload_ranges.into(),
+            fragments,
+            rejected_indexes: 0,
+            first_mismatch_indexes: 0,
+        })
     }
 
     /// Returns the stored bytes that the read fetches if it has to decode nothing.
@@ -121,8 +130,9 @@ impl StripeReader {
     /// Returns the next request to send. Call it until it returns `None`, and again after every other call.
     pub fn poll_fetch(&mut self) -> Option<FetchPlan> {
         let get_unrequested = |fragment: &FragmentState| fragment.planned & !fragment.requested & !fragment.verified;
-        let is_pending =
-            |&index: &usize| self.get_health(index) != Health::Unavailable && get_unrequested(&self.fragments[index]) != 0;
+        let is_pending = |&index: &usize| {
+            self.get_health(index) != Health::Unavailable && get_unrequested(&self.fragments[index]) != 0
+        };
         let index = (0..self.fragments.len()).find(is_pending)?;
         let blocks = get_unrequested(&self.fragments[index]);
         self.fragments[index].requested |= blocks;
@@ -231,7 +241,8 @@ impl StripeReader {
     }
 
     fn can_decode_later(&self, block: usize) -> bool {
-        let is_candidate = |&index: &usize| self.is_source(index, block) || self.get_health(index) != Health::Unavailable;
+        let is_candidate =
+            |&index: &usize| self.is_source(index, block) || self.get_health(index) != Health::Unavailable;
         (0..self.fragments.len()).filter(is_candidate).count() >= self.geometry.data_count
     }
 
@@ -247,11 +258,13 @@ impl StripeReader {
             row[index] = Some(&bytes[bytes.len() - length..]);
             pattern |= 1 << index;
         }
-        let targets: SmallVec<[usize; PARITY_COUNT_MAX]> = (0..data_count).filter(|&index| row[index].is_none()).collect();
+        let targets: SmallVec<[usize; PARITY_COUNT_MAX]> =
+            (0..data_count).filter(|&index| row[index].is_none()).collect();
         cache.take_if(|(cached_pattern, _)| *cached_pattern != pattern);
         let (_, decoder) = cache.get_or_insert_with(|| (pattern, Decoder::new(data_count, &row, &targets)));
         let mut buffer = Buffer::allocate(targets.len() * length);
-        let mut outputs: SmallVec<[_; PARITY_COUNT_MAX]> = buffer.as_mut().chunks_mut(length).take(targets.len()).collect();
+        let mut outputs: SmallVec<[_; PARITY_COUNT_MAX]> =
+            buffer.as_mut().chunks_mut(length).take(targets.len()).collect();
         decoder.decode_row(&row, &mut outputs);
 
         let parity_indexes: u32 = pattern >> data_count << data_count;

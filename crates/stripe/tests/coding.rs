@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use epochstore_fuzzing::{damage_bytes, get_iteration_count};
 use epochstore_protocol::{
-    Error, FragmentId, GatherRequest, Generation, Result, Span, StridedSpan, StripeId, StripeShape, TinyThresholds,
-    compute_crc32c, set_thread_thresholds,
+    Error, FragmentId, GatherRequest, Generation, Redundancy, Result, Span, StridedSpan, StripeId, StripeShape,
+    TinyThresholds, compute_crc32c, set_thread_thresholds,
 };
 use epochstore_stripe::{
     BLOCK_BYTES, FetchPlan, FragmentGather, GatherDecoding, HolderGather, StripeReader, choose_shape, encode_stripe,
@@ -23,10 +23,10 @@ struct Stripe {
 }
 
 impl Stripe {
-    fn new(rng: &mut SmallRng, payload_bytes: u32, data_count: u8) -> Self {
+    fn new(rng: &mut SmallRng, payload_bytes: u32, data_count: u8, parity_count: u8) -> Self {
         let mut payload = vec![0; payload_bytes as usize];
         rng.fill_bytes(&mut payload);
-        let (shape, payload) = (StripeShape { payload_bytes, data_count, parity_count: 2 }, Bytes::from(payload));
+        let (shape, payload) = (StripeShape { payload_bytes, data_count, parity_count }, Bytes::from(payload));
         let part_bytes_max = 1 << rng.random_range(1..24);
         let (mut rest, mut parts) = (payload.clone(), Vec::new());
         while !rest.is_empty() {
@@ -37,10 +37,11 @@ impl Stripe {
     }
 
     fn create_random(rng: &mut SmallRng) -> Self {
-        let data_count = rng.random_range(1..=16);
+        let parity_count = rng.random_range(2..=3);
+        let data_count = rng.random_range(1..=18 - parity_count);
         let payload_bytes_max = get_payload_bytes_max(data_count).min(1 << rng.random_range(0..21));
         let payload_bytes = rng.random_range(1..=payload_bytes_max);
-        Self::new(rng, payload_bytes, data_count)
+        Self::new(rng, payload_bytes, data_count, parity_count)
     }
 
     fn fetch_ranges(&self, plan: &FetchPlan) -> Bytes {
@@ -146,22 +147,26 @@ fn flip_bit(stored: &Bytes, offset: usize) -> Bytes {
     bytes.into()
 }
 
-/// Returns the data bodies, P and Q, byte by byte.
+/// Returns the data and parity bodies, byte by byte.
 fn compute_expected_bodies(stripe: &Stripe) -> Vec<Vec<u8>> {
     let length = stripe.shape.get_fragment_bytes() as usize;
     let mut padded = stripe.payload.to_vec();
     padded.resize(length * usize::from(stripe.shape.data_count), 0);
-    let (mut p, mut q) = (vec![0u8; length], vec![0u8; length]);
-    for (offset, &byte) in padded.chunks(length).rev().flat_map(|body| body.iter().enumerate()) {
-        p[offset] ^= byte;
-        q[offset] = (q[offset] << 1) ^ ((q[offset] >> 7) * 0x1d) ^ byte;
-    }
-    padded.chunks(length).map(<[u8]>::to_vec).chain([p, q]).collect()
+    let double = |byte: u8| (byte << 1) ^ ((byte >> 7) * 0x1d);
+    let compute_parity = |exponent| {
+        let mut parity = vec![0u8; length];
+        for (offset, &byte) in padded.chunks(length).rev().flat_map(|body| body.iter().enumerate()) {
+            parity[offset] = (0..exponent).fold(parity[offset], |sum, _| double(sum)) ^ byte;
+        }
+        parity
+    };
+    padded.chunks(length).map(<[u8]>::to_vec).chain((0..stripe.shape.parity_count).map(compute_parity)).collect()
 }
 
 /// Returns the stored fragments with the given bodies.
 fn format_fragments(shape: StripeShape, bodies: &[Vec<u8>]) -> Vec<Bytes> {
-    let header = [&[1, shape.data_count][..], &shape.payload_bytes.to_le_bytes()].concat();
+    let header =
+        [&[1, shape.data_count + 0x80 * (shape.parity_count - 2)][..], &shape.payload_bytes.to_le_bytes()].concat();
     let identity = [&ID.client.to_le_bytes()[..], &ID.generation.0.to_le_bytes(), &ID.sequence.to_le_bytes()].concat();
     let mut data_checksums = vec![Vec::new(); bodies[0].len().div_ceil(BLOCK_BYTES)];
     let mut fragments = Vec::new();
@@ -181,11 +186,59 @@ fn format_fragments(shape: StripeShape, bodies: &[Vec<u8>]) -> Vec<Bytes> {
     fragments
 }
 
+/// Returns all sets of fragment indexes whose size is in `loss_counts`.
+fn list_loss_patterns(shape: StripeShape, loss_counts: std::ops::RangeInclusive<u32>) -> Vec<Vec<u8>> {
+    let masks = (0u32..1 << shape.get_width()).filter(|mask| loss_counts.contains(&mask.count_ones()));
+    masks.map(|mask| (0..18).filter(|index| mask & 1 << index != 0).collect()).collect()
+}
+
+#[test]
+fn every_code_with_three_parities_decodes_any_three_losses_and_no_four() {
+    let rng = &mut SmallRng::seed_from_u64(7);
+    for data_count in 1..=15 {
+        let stripe = Stripe::new(rng, u32::from(data_count) * 64, data_count, 3);
+        let spans = [StridedSpan::new_contiguous(0, stripe.payload.len() as u64)];
+        for lost in list_loss_patterns(stripe.shape, 3..=4) {
+            let result = stripe.read_ranges(rng, &stripe.get_whole_range(), &lost, &[]);
+            if lost.len() == 4 {
+                assert!(matches!(result, Err(Error::DataUnreadable(_))), "{data_count}+3 without {lost:?}");
+                continue;
+            }
+            assert!(result.unwrap()[0] == stripe.payload, "{data_count}+3 without {lost:?}");
+            let avoided_indexes = lost.iter().map(|index| 1 << index).sum();
+            assert!(stripe.gather_spans(&spans, avoided_indexes, |_| ()).unwrap() == stripe.payload);
+        }
+    }
+}
+
+#[test]
+fn wrong_parities_count_as_one_loss_each() {
+    let rng = &mut SmallRng::seed_from_u64(8);
+    let mut stripe = Stripe::new(rng, 80_000, 4, 3);
+    let correct_bodies = compute_expected_bodies(&stripe);
+    for faulty in list_loss_patterns(stripe.shape, 1..=4) {
+        for wrong_mask in 1..8 {
+            let (wrong, lost): (Vec<u8>, _) =
+                faulty.iter().partition(|&&index| index >= 4 && wrong_mask & 1 << (index - 4) != 0);
+            let mut bodies = correct_bodies.clone();
+            wrong.iter().for_each(|&index| bodies[usize::from(index)][17_000 + usize::from(index)] ^= 1);
+            stripe.stored = format_fragments(stripe.shape, &bodies);
+            match stripe.read_ranges(rng, &stripe.get_whole_range(), &lost, &[]) {
+                Ok(ranges) => assert!(ranges[0] == stripe.payload),
+                Err(error) => assert!(faulty.len() == 4, "wrong={wrong:?} lost={lost:?}: {error}"),
+            }
+        }
+    }
+}
+
 #[test]
 fn encoder_matches_the_plain_implementation() {
     let rng = &mut SmallRng::seed_from_u64(1);
     let mut stripes: Vec<_> = (0..400).map(|_| Stripe::create_random(rng)).collect();
-    stripes.extend([1, 16].map(|data_count| Stripe::new(rng, get_payload_bytes_max(data_count), data_count)));
+    stripes.extend([(1, 2), (16, 2), (1, 3), (15, 3)].map(|(data_count, parity_count)| {
+        Stripe::new(rng, get_payload_bytes_max(data_count), data_count, parity_count)
+    }));
+    stripes.push(Stripe::new(rng, 4 << 20, 15, 3));
     for stripe in stripes {
         let expected = format_fragments(stripe.shape, &compute_expected_bodies(&stripe));
         assert!(stripe.stored == expected, "{:?}", stripe.shape);
@@ -197,11 +250,11 @@ fn encoder_matches_the_plain_implementation() {
 }
 
 #[test]
-fn any_two_losses_are_read_and_rebuilt() {
+fn any_losses_up_to_the_parity_count_are_read_and_rebuilt() {
     let rng = &mut SmallRng::seed_from_u64(2);
-    for data_count in [1, 2, 3, 15, 16] {
-        let stripe = Stripe::new(rng, u32::from(data_count) * 17_000 - 1, data_count);
-        for lost in (0..data_count + 2).flat_map(|second| (0..=second).map(move |first| [first, second])) {
+    for (data_count, parity_count) in [(1, 2), (2, 2), (3, 2), (15, 2), (16, 2), (1, 3), (2, 3), (3, 3), (15, 3)] {
+        let stripe = Stripe::new(rng, u32::from(data_count) * 17_000 - 1, data_count, parity_count);
+        for lost in list_loss_patterns(stripe.shape, 1..=parity_count.into()) {
             assert!(stripe.read_ranges(rng, &stripe.get_whole_range(), &lost, &[]).unwrap()[0] == stripe.payload);
             let rebuilt = rebuild_fragments(ID, stripe.shape, &stripe.list_sources(&lost), &lost).unwrap();
             for (index, fragment) in lost.into_iter().zip(rebuilt) {
@@ -212,14 +265,16 @@ fn any_two_losses_are_read_and_rebuilt() {
 }
 
 #[test]
-fn ranges_survive_two_missing_silent_or_corrupt_fragments() {
+fn ranges_survive_as_many_missing_silent_or_corrupt_fragments_as_parities() {
     let rng = &mut SmallRng::seed_from_u64(3);
     for _ in 0..600 {
         let mut stripe = Stripe::create_random(rng);
         let mut indexes: Vec<u8> = (0..stripe.shape.get_width() as u8).collect();
         indexes.shuffle(rng);
         let mut faults = [Vec::new(), Vec::new(), Vec::new()];
-        indexes[..2].iter().for_each(|&index| faults[rng.random_range(0..3)].push(index));
+        indexes[..stripe.shape.parity_count.into()]
+            .iter()
+            .for_each(|&index| faults[rng.random_range(0..3)].push(index));
         for &index in &faults[2] {
             let stored = &mut stripe.stored[usize::from(index)];
             *stored = flip_bit(stored, rng.random_range(0..stored.len()));
@@ -237,7 +292,7 @@ fn ranges_survive_two_missing_silent_or_corrupt_fragments() {
 #[test]
 fn three_losses_are_an_error_even_with_repeated_sources() {
     let rng = &mut SmallRng::seed_from_u64(4);
-    let mut stripe = Stripe::new(rng, 100_000, 16);
+    let mut stripe = Stripe::new(rng, 100_000, 16, 2);
     stripe.stored[17] = flip_bit(&stripe.stored[17], 20);
     let result = stripe.read_ranges(rng, &stripe.get_whole_range(), &[0, 5], &[]);
     assert!(matches!(result, Err(Error::DataUnreadable(message)) if message.contains("[0, 5, 17]")));
@@ -250,7 +305,7 @@ fn three_losses_are_an_error_even_with_repeated_sources() {
 #[test]
 fn wrong_parity_under_a_valid_checksum_is_never_returned() {
     let rng = &mut SmallRng::seed_from_u64(5);
-    let mut stripe = Stripe::new(rng, 200_000, 4);
+    let mut stripe = Stripe::new(rng, 200_000, 4, 2);
     let mut bodies = compute_expected_bodies(&stripe);
     bodies[4][20_000] ^= 1;
     stripe.stored = format_fragments(stripe.shape, &bodies);
@@ -260,7 +315,7 @@ fn wrong_parity_under_a_valid_checksum_is_never_returned() {
 
 #[test]
 fn verification_detects_every_flip_truncation_and_misdirection() {
-    let stripe = Stripe::new(&mut SmallRng::seed_from_u64(6), 900, 3);
+    let stripe = Stripe::new(&mut SmallRng::seed_from_u64(6), 900, 3, 2);
     for (index, stored) in stripe.list_sources(&[]) {
         let id = FragmentId { stripe: ID, index };
         for offset in 0..stored.len() {
@@ -277,7 +332,7 @@ fn verification_detects_every_flip_truncation_and_misdirection() {
 
 #[test]
 fn a_small_range_is_one_fetch_of_one_block() {
-    let shape = choose_shape(4 << 20, 16, 4096);
+    let shape = choose_shape(4 << 20, Redundancy::DEFAULT, 4096);
     let mut reader = StripeReader::new(ID, shape, &[Span { start: 1_000_000, length: 100 }]).unwrap();
     let plan = reader.poll_fetch().unwrap();
     assert_eq!((plan.index, plan.ranges.len(), plan.ranges[0].length as usize), (3, 1, BLOCK_BYTES + 4));
@@ -300,10 +355,12 @@ fn large_parts_are_not_copied() {
 
 #[test]
 fn shapes_are_as_wide_as_the_minimum_fragment_allows() {
-    let get_data_count = |(payload_bytes, minimum)| choose_shape(payload_bytes, 16, minimum).data_count;
+    let get_data_count =
+        |(payload_bytes, minimum)| choose_shape(payload_bytes, Redundancy::DEFAULT, minimum).data_count;
     let cases = [(1, 4096), (8191, 4096), (65_535, 4096), (65_536, 4096), (8 << 20, 4096), (600_000, 1 << 20)];
     assert_eq!(cases.map(get_data_count), [1, 1, 15, 16, 16, 2]);
-    let stored_bytes: u32 = (0..18).map(|index| get_stored_bytes(choose_shape(65_536, 16, 4096), index)).sum();
+    let stored_bytes: u32 =
+        (0..18).map(|index| get_stored_bytes(choose_shape(65_536, Redundancy::DEFAULT, 4096), index)).sum();
     assert!(stored_bytes < 18 * 4096 * 1005 / 1000, "stored_bytes={stored_bytes}");
 }
 
@@ -331,13 +388,13 @@ fn damaged_replies_and_sources_give_the_right_bytes_or_an_error() {
 }
 
 #[test]
-fn gathers_return_the_selected_bytes_with_up_to_two_fragments_lost() {
+fn gathers_return_the_selected_bytes_with_up_to_as_many_fragments_lost_as_parities() {
     let mut rng = SmallRng::seed_from_u64(20);
     for _ in 0..get_iteration_count(300) {
         let stripe = Stripe::create_random(&mut rng);
         let (spans, expected) = stripe.draw_spans(&mut rng);
         let mut avoided_indexes = 0;
-        for _ in 0..3 {
+        for _ in 0..=stripe.shape.parity_count {
             assert!(stripe.gather_spans(&spans, avoided_indexes, |_| ()).unwrap() == expected, "{spans:?}");
             avoided_indexes |= 1 << rng.random_range(0..stripe.shape.get_width());
         }

@@ -87,7 +87,8 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
     let lines: Vec<_> = fields.into_iter().filter_map(|(name, value)| Some(format!("{name:14}{}", value?))).collect();
     let mut sections = vec![lines.join("\n")];
     if !status.containers.is_empty() {
-        let header = ["CONTAINER", "LIVE", "STORED", "INDEX_ENTRIES", "SNAPSHOTS", "QUOTA"];
+        let header =
+            ["CONTAINER", "LIVE", "STORED", "INDEX_ENTRIES", "SNAPSHOTS", "QUOTA", "REDUNDANCY", "TOLERATED_FAILURES"];
         sections.push(format_table(header, status.containers.iter().map(format_container_row).collect()));
     }
     if is_server_table_shown {
@@ -194,7 +195,7 @@ fn describe_scrub(status: &PoolStatus) -> Option<String> {
     completed.into_iter().chain(pending).reduce(|completed, pending| format!("{completed}; {pending}"))
 }
 
-fn format_container_row(space: &ContainerSpace) -> [String; 6] {
+fn format_container_row(space: &ContainerSpace) -> [String; 8] {
     [
         space.name.clone().unwrap_or_else(|| format!("(id {})", space.id)),
         format_bytes(space.live_bytes),
@@ -202,6 +203,8 @@ fn format_container_row(space: &ContainerSpace) -> [String; 6] {
         space.index_entry_count.to_string(),
         space.snapshot_count.to_string(),
         format_quota(space.quota_bytes),
+        space.redundancy.clone().unwrap_or_else(|| "-".into()),
+        space.tolerated_failure_count.to_string(),
     ]
 }
 

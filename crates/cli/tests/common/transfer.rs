@@ -12,7 +12,8 @@ const PART_COUNT: u32 = 3;
 /// copied again directly.
 pub async fn transfer_checkpoints(source: &Run, ids: &[u64]) -> Result<Run> {
     let (pool, name) = (source.get_container().get_pool(), source.get_container().get_name());
-    let options = ContainerOptions { redundancy: Redundancy { data_count: 2, parity_count: 2 }, ..ContainerOptions::default() };
+    let options =
+        ContainerOptions { redundancy: Redundancy { data_count: 2, parity_count: 2 }, ..ContainerOptions::default() };
     let imported = Run::new(pool.create_container(&format!("{name}-imported"), options).await?);
     let copied = Run::new(pool.create_container(&format!("{name}-copied"), options).await?);
     let build_options = |index| TransferOptions { part: Part::new(index, PART_COUNT).unwrap(), ..Default::default() };

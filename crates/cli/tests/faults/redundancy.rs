@@ -15,7 +15,8 @@ use crate::harness::{TIMEOUT, TestPool, list_non_voters, wait_for_down_servers, 
 async fn write_array(pool: &Pool, name: &str, data_count: u8, length: usize) -> (Array, Bytes) {
     let mut data = vec![0; length];
     SmallRng::seed_from_u64(length as u64).fill_bytes(&mut data);
-    let options = ContainerOptions { redundancy: Redundancy { data_count, parity_count: 2 }, ..ContainerOptions::default() };
+    let options =
+        ContainerOptions { redundancy: Redundancy { data_count, parity_count: 2 }, ..ContainerOptions::default() };
     let container = pool.create_container(name, options).await.unwrap();
     let (array, data) = (container.open_or_create_byte_array(name).await.unwrap(), Bytes::from(data));
     array.write_bytes(0, data.clone()).await.unwrap();

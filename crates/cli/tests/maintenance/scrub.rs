@@ -123,8 +123,10 @@ async fn a_holder_refuses_a_fragment_that_was_damaged_in_transit() {
     let copy = CopyId { fragment: FragmentId { stripe: stripe.id, index: 0 }, generation: stripe.id.generation };
     // The larger one is verified only in the staging buffer.
     for payload_bytes in [4000, 40_000] {
-        let (shape, payload) =
-            (StripeShape { payload_bytes, data_count: 1, parity_count: 2 }, test.create_payload(payload_bytes as usize));
+        let (shape, payload) = (
+            StripeShape { payload_bytes, data_count: 1, parity_count: 2 },
+            test.create_payload(payload_bytes as usize),
+        );
         let mut bytes = encode_stripe(stripe.id, shape, &[payload])[0].parts.concat();
         *bytes.last_mut().unwrap() ^= 1;
         let (request, payload) = (FragmentRequest::Store(copy, 0), [bytes.into()].into_iter().collect());

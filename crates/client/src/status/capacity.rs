@@ -75,8 +75,7 @@ fn check_reports(current: &Placement, planned: &Placement, reports: &[ServerStat
         let (old, new) = (old.get_regular_members(), new.get_regular_members());
         let old_share = stored_bytes / old.len().max(1) as u64;
         // Fewer members need narrower stripes, whose fragments divide the same payload.
-        let count_data_fragments =
-            |members: &[ServerId]| members.len().saturating_sub(PARITY_COUNT_MIN).max(1) as u64;
+        let count_data_fragments = |members: &[ServerId]| members.len().saturating_sub(PARITY_COUNT_MIN).max(1) as u64;
         let new_share = old_share * count_data_fragments(old) / count_data_fragments(new);
         old.iter().for_each(|&member| *current_bytes.entry(member).or_default() += old_share);
         new.iter().for_each(|&member| *planned_bytes.entry(member).or_default() += new_share);

@@ -1,17 +1,30 @@
 //! Lower bounds of the further failures that a pool survives. Operators stop servers on them, so whatever is unknown
 //! counts as lost.
 
+use std::ops::Bound::{self, Included, Unbounded};
+use std::sync::Arc;
+
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    DownCounts, FailureUnit, GroupStatus, PARITY_COUNT_MIN, ServerId, UP_COUNT_MIN, VOTER_COUNT,
+    ContainerId, ContainerRecord, DownCounts, FailureUnit, GroupStatus, PARITY_COUNT_MAX, PARITY_COUNT_MIN, ServerId,
+    StripeTolerance, UP_COUNT_MIN, VOTER_COUNT,
 };
 
 use super::PoolStatus;
 
+/// A count of servers, and one of fault domains.
+type FailureCounts = [usize; 2];
+
 impl PoolStatus {
     /// Sets the tolerated failure counts from the other fields. `unreported_count` servers have lost or regained a
     /// device without their leaders' knowledge.
-    pub(super) fn set_tolerance(&mut self, placement: &Placement, groups: &[&GroupStatus], unreported_count: usize) {
+    pub(super) fn set_tolerance(
+        &mut self,
+        placement: &Placement,
+        groups: &[&GroupStatus],
+        records: &[Arc<ContainerRecord>],
+        unreported_count: usize,
+    ) {
         // A failed server that is not marked down stops its groups.
         let down_counts = DownCounts::new(placement.get_map(), &self.unresponsive_servers);
         let allowed_down_count = down_counts.count_allowed_failures(FailureUnit::Server, PARITY_COUNT_MIN);
@@ -24,34 +37,65 @@ impl PoolStatus {
         if self.unserved_group_count > 0 || self.stale_server_count > 0 {
             return;
         }
+        let service_bounds: [_; PARITY_COUNT_MAX + 1] =
+            std::array::from_fn(|parity_count| self.compute_service_bounds(placement, &down_counts, parity_count));
+        // Leaders do not yet count the fragments of a server that has failed but is not marked down.
+        let uncounted_count = self.unresponsive_servers.len() + unreported_count;
+        let domain_member_counts =
+            Vec::from_iter(groups.iter().map(|group| placement.count_members_per_domain(group.group).max(1)));
+        let compute_counts = |containers: (Bound<ContainerId>, Bound<ContainerId>), parity_count: usize| {
+            let group_counts = groups.iter().zip(&domain_member_counts).map(|(group, domain_member_count)| {
+                // The index replicas are members, and tolerate as many losses as any new stripe.
+                let new_counts = [parity_count, parity_count / domain_member_count];
+                let stored_counts =
+                    group.tolerances.range(containers).map(|(_, &StripeTolerance { server_count, domain_count })| {
+                        [server_count.into(), domain_count.into()]
+                    });
+                let unknown_count = group.unverified_holder_count as usize + uncounted_count;
+                stored_counts.fold(new_counts, take_minima).map(|count| count.saturating_sub(unknown_count))
+            });
+            group_counts.fold(service_bounds[parity_count], take_minima)
+        };
+        [self.tolerated_failure_count, self.tolerated_domain_failure_count] =
+            compute_counts((Unbounded, Unbounded), PARITY_COUNT_MIN);
+        for record in records.iter().filter(|record| !self.containers_with_lost_index.contains(&record.name)) {
+            if let Ok(index) = self.containers.binary_search_by_key(&record.id, |space| space.id) {
+                let (space, parity_count) = (&mut self.containers[index], record.options.redundancy.parity_count);
+                [space.tolerated_failure_count, space.tolerated_domain_failure_count] =
+                    compute_counts((Included(record.id), Included(record.id)), parity_count.into());
+            }
+        }
+    }
+
+    /// Returns how many failures, up to `parity_count`, leave the pool serving. Three that all are voters do not.
+    fn compute_service_bounds(
+        &self,
+        placement: &Placement,
+        down_counts: &DownCounts,
+        parity_count: usize,
+    ) -> FailureCounts {
         let has_answered =
             |voter: &ServerId| self.servers.get(voter.0 as usize).is_some_and(|server| server.storage.is_some());
         let live_voters = Vec::from_iter(self.service_voters.iter().copied().filter(has_answered));
         let spare_voter_count = live_voters.len().saturating_sub(VOTER_COUNT / 2 + 1);
+        let voter_counts = [
+            if live_voters.len() >= VOTER_COUNT { parity_count } else { spare_voter_count },
+            placement.count_tolerated_domain_failures(live_voters, spare_voter_count),
+        ];
         let members = self.servers.iter().filter(|server| server.state.is_up() && server.storage.is_some());
         let members = Vec::from_iter(members.map(|server| server.id));
         let spare_member_count = members.len().saturating_sub(UP_COUNT_MIN);
-        // A tolerated domain has at most two members of a group, so it matters only with fewer spare servers.
-        let member_domain_count = match spare_member_count {
-            PARITY_COUNT_MIN.. => PARITY_COUNT_MIN,
-            _ => placement.count_tolerated_domain_failures(members, spare_member_count),
+        // Tolerated domains have at most `parity_count` members of a group, so they matter only with fewer spare servers.
+        let member_counts = match spare_member_count >= parity_count {
+            true => [parity_count; 2],
+            false => [spare_member_count, placement.count_tolerated_domain_failures(members, spare_member_count)],
         };
-
-        // Leaders do not yet count the fragments of a server that has failed but is not marked down.
-        let uncounted_count = self.unresponsive_servers.len() + unreported_count;
-        let find_minimum = |get_count: fn(&GroupStatus) -> usize| {
-            let counts =
-                groups.iter().map(|group| get_count(group).saturating_sub(group.unverified_holder_count as usize));
-            counts.min().unwrap_or(0).saturating_sub(uncounted_count)
-        };
-        self.tolerated_failure_count =
-            find_minimum(|group| PARITY_COUNT_MIN.saturating_sub(group.missing_fragment_count_max.into()))
-                .min(spare_voter_count)
-                .min(spare_member_count)
-                .min(allowed_down_count);
-        self.tolerated_domain_failure_count = find_minimum(|group| group.tolerated_domain_failure_count.into())
-            .min(placement.count_tolerated_domain_failures(live_voters, spare_voter_count))
-            .min(member_domain_count)
-            .min(down_counts.count_allowed_failures(FailureUnit::Domain, PARITY_COUNT_MIN));
+        let allowed_counts = [FailureUnit::Server, FailureUnit::Domain]
+            .map(|unit| down_counts.count_allowed_failures(unit, parity_count));
+        take_minima(take_minima(voter_counts, member_counts), allowed_counts)
     }
+}
+
+fn take_minima(left: FailureCounts, right: FailureCounts) -> FailureCounts {
+    [left[0].min(right[0]), left[1].min(right[1])]
 }

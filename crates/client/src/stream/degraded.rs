@@ -8,8 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    GroupId, StridedSpan, StripeId, StripeLocation, StripeShape, append_span_bytes,
-    count_span_bytes,
+    GroupId, StridedSpan, StripeId, StripeLocation, StripeShape, append_span_bytes, count_span_bytes,
 };
 use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse};
 use parking_lot::Mutex;
@@ -139,8 +138,10 @@ mod tests {
 
     #[test]
     fn a_scan_shares_only_a_degraded_stripe_that_is_decodable() {
-        let (shape, spans) =
-            (StripeShape { payload_bytes: 16_000, data_count: 16, parity_count: 2 }, [StridedSpan::new_contiguous(0, 2000)]);
+        let (shape, spans) = (
+            StripeShape { payload_bytes: 16_000, data_count: 16, parity_count: 2 },
+            [StridedSpan::new_contiguous(0, 2000)],
+        );
         let results =
             [0, 0x100, 0x300, 0x700].map(|down_indexes| is_stripe_shared(shape, &spans, false, || down_indexes));
         assert_eq!(results, [false, true, true, false]);

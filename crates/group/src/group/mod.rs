@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    AcceptedLoss, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_COUNT_MIN,
-    ReplicaKey, ServerInstance, UsageReport,
+    AcceptedLoss, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_COUNT_MIN, ReplicaKey,
+    ServerInstance, UsageReport,
 };
 
 use self::requests::HeldInput;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_index::ArchiveCursor;
-use epochstore_protocol::{ContainerId, ContainerRecord, Epoch, };
+use epochstore_protocol::{ContainerId, ContainerRecord, Epoch};
 
 use super::{Leader, Waiter};
 use crate::context::Context;

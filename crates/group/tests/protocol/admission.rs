@@ -111,7 +111,8 @@ fn index_memory_bounds_concurrent_commits_across_a_failover_and_returns_after_a_
 fn a_small_commit_that_would_split_too_many_extents_is_refused() {
     let mut cluster = start_with_memory_limit(4);
     let mut write_lines = |line_count: u32, dimension: usize| {
-        let stripe = cluster.build_stripe(FIRST, StripeShape { payload_bytes: 1 << 16, data_count: 1, parity_count: 2 });
+        let stripe =
+            cluster.build_stripe(FIRST, StripeShape { payload_bytes: 1 << 16, data_count: 1, parity_count: 2 });
         let extents = (0..line_count).map(|start| {
             let mut bounds = ChunkBox([Span { start: 0, length: 256 }; 2][..].into());
             bounds.0[dimension] = Span { start, length: 1 };

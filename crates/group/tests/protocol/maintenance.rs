@@ -96,7 +96,8 @@ fn a_swap_frees_the_old_stripe_and_assigns_no_epoch() {
     let epoch: Epoch = cluster.commit(&commit).unwrap();
     let old_stripe = commit.parts[0].stripes[0].id;
     let plan = cluster.get_view(FIRST).unwrap().index.plan_stripe_rewrite(CONTAINER, old_stripe, 2).unwrap().unwrap();
-    let stripe = cluster.build_stripe(FIRST, StripeShape { payload_bytes: plan.get_payload_bytes(), data_count: 2, parity_count: 2 });
+    let stripe = cluster
+        .build_stripe(FIRST, StripeShape { payload_bytes: plan.get_payload_bytes(), data_count: 2, parity_count: 2 });
     let valid = StripeSwap { swap: plan.into_swap(Some(&stripe)).unwrap(), receipts: stripe.receipts };
     let mut swaps = vec![valid.clone(), valid.clone(), valid];
     swaps[0].receipts[0].incarnation.0 += 1;

@@ -156,7 +156,8 @@ fn narrow_stripes_are_kept_when_the_container_allows_no_wider_ones() {
     }
     driver.set_retention(driver.last_epoch, &[]);
     for (data_count_max, expected) in [(1, false), (4, true)] {
-        let step = driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::new(data_count_max, 2)).unwrap();
+        let step =
+            driver.index.plan_retention(CONTAINER, &driver.retention, Redundancy::new(data_count_max, 2)).unwrap();
         driver.index.apply_retention(&step);
         assert_eq!(driver.index.has_rewrite_work(CONTAINER), expected);
         assert_eq!(driver.get_usage().pending_aggregation_epoch.is_some(), expected);

@@ -213,7 +213,10 @@ impl Simulation {
         let [expected, actual] = std::mem::take(&mut self.freed);
         assert_eq!(actual, expected);
         let stripes = self.call_both(|index| list_all_stripes(index));
-        assert_eq!(self.archiving.iter_holder_lists().map(|(.., count)| count).sum::<u64>(), stripes.len() as u64);
+        assert_eq!(
+            self.archiving.iter_holder_lists().map(|(_, list)| list.stripe_count).sum::<u64>(),
+            stripes.len() as u64
+        );
         self.call_both(|index| {
             let usage = index.get_usage(CONTAINER, None);
             (usage.stripe_count, usage.live_bytes, usage.stored_bytes)

@@ -19,7 +19,8 @@ pub fn make_region(chunk: u64, spans: &[(u32, u32)]) -> ChunkRegion {
 
 /// Returns a stripe with fragments of at least 4 KiB if possible, whose holders rotate over 18 servers.
 pub fn make_stripe(sequence: u32, payload_bytes: u32) -> NewStripe {
-    let shape = StripeShape { payload_bytes, data_count: (payload_bytes / (4 * KIB)).clamp(1, 16) as u8, parity_count: 2 };
+    let shape =
+        StripeShape { payload_bytes, data_count: (payload_bytes / (4 * KIB)).clamp(1, 16) as u8, parity_count: 2 };
     let make_receipt =
         |index| ServerInstance { server: ServerId((sequence + index) % 18), incarnation: Incarnation(1) };
     let receipts = (0..shape.get_width() as u32).map(make_receipt).collect();

@@ -140,7 +140,10 @@ impl Simulation {
 
     fn run_retention_step(&mut self) -> bool {
         let retention = self.retention.clone();
-        let Some(step) = self.call_both(|index| index.plan_retention(CONTAINER, &retention, Redundancy::DEFAULT)) else { return false };
+        let Some(step) = self.call_both(|index| index.plan_retention(CONTAINER, &retention, Redundancy::DEFAULT))
+        else {
+            return false;
+        };
         self.apply(|index| index.apply_retention(&step));
         true
     }

@@ -29,9 +29,9 @@ fn stripes_are_counted_and_listed_by_holder() {
     for index in 0..180 {
         driver.write(&[make_region(0, &[(index, 1)])]);
     }
-    let is_degraded = |holders: &[ServerId]| holders.contains(&ServerId(4));
-    let lists = driver.index.iter_holder_lists().filter(|(_, holders, _)| is_degraded(holders));
-    assert_eq!(lists.map(|(.., count)| count).collect::<Vec<_>>(), [10; 3]);
+    let is_degraded = |list: &epochstore_index::HolderList| list.holders.contains(&ServerId(4));
+    let lists = driver.index.iter_holder_lists().filter(|(_, list)| is_degraded(list));
+    assert_eq!(lists.map(|(_, list)| list.stripe_count).collect::<Vec<_>>(), [10; 3]);
     let (mut sequences, mut cursor) = (Vec::new(), Some(StripeCursor::default()));
     while let Some(position) = cursor {
         let page = driver.index.list_stripes(CONTAINER, position, 7, is_degraded);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, Error,
-    NAME_BYTES_MAX, Quota, RequestToken, Result, Retention, Snapshot,
+    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, Error, NAME_BYTES_MAX, Quota,
+    RequestToken, Result, Retention, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 

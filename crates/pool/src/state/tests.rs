@@ -204,7 +204,8 @@ fn invalid_catalog_requests_are_refused() {
     let mut state = create_pool(5);
     assert_refused(&mut state, make_creation(1, "a/b"), "'/'");
     assert_refused(&mut state, make_creation(2, "a\n"), "control character");
-    let options = ContainerOptions { redundancy: Redundancy { data_count: 0, parity_count: 2 }, ..ContainerOptions::default() };
+    let options =
+        ContainerOptions { redundancy: Redundancy { data_count: 0, parity_count: 2 }, ..ContainerOptions::default() };
     assert_refused(&mut state, PoolRequest::CreateContainer { token: 3, name: "a".into(), options }, "data_count=0");
     assert_refused(&mut state, PoolRequest::DeleteContainer(ContainerId(2)), "id 2");
     state.execute_request(NOW, &make_recording(4, "a", Epoch(5), None)).unwrap();

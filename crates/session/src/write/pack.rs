@@ -8,7 +8,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochstore_protocol::{Redundancy, ContainerId, Epoch, Error, GroupId, Result, Threshold, define_threshold};
+use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, Redundancy, Result, Threshold, define_threshold};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::{
-    CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, Redundancy, Request,
-    Response, Result, Role, ServerId, StripeScope, StripeShape, sum_stored_bytes,
+    CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, Redundancy, Request, Response, Result, Role,
+    ServerId, StripeScope, StripeShape, sum_stored_bytes,
 };
 use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
 use epochstore_transport::Reply;

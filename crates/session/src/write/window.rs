@@ -73,7 +73,10 @@ mod tests {
             (StoreRate::new(), SessionOptions { in_flight_bytes_max: 4 * CAPACITY, ..Default::default() });
         let compute_charge = |shape| rate.compute_charge(shape, CAPACITY, &options);
         assert_eq!(compute_charge(LARGE), compute_budget_cost(LARGE));
-        assert_eq!(compute_charge(StripeShape { payload_bytes: 100, data_count: 1, parity_count: 2 }), STRIPE_CHARGE_BYTES_MIN);
+        assert_eq!(
+            compute_charge(StripeShape { payload_bytes: 100, data_count: 1, parity_count: 2 }),
+            STRIPE_CHARGE_BYTES_MIN
+        );
         (0..1000).for_each(|_| rate.record_stripe(LARGE));
         assert_eq!(compute_charge(LARGE), compute_budget_cost(LARGE) / 4);
         tokio::time::advance(10 * RATE_WINDOW).await;

@@ -64,7 +64,8 @@ fn encode_row<const PARITY_COUNT: usize>(
     let fold_factors =
         _mm512_broadcast_i32x4(_mm_set_epi64x(const { compute_power(512 - 33) }, const { compute_power(512 + 31) }));
     let zero = _mm512_setzero_si512();
-    let matrices = [const { compute_product_matrix(1) }, const { compute_product_matrix(2) }].map(|matrix| _mm512_set1_epi64(matrix));
+    let matrices = [const { compute_product_matrix(1) }, const { compute_product_matrix(2) }]
+        .map(|matrix| _mm512_set1_epi64(matrix));
     let add_to_state = |state: &mut __m512i, vector: __m512i| {
         let (low, high) = (
             _mm512_clmulepi64_epi128(*state, fold_factors, 0x00),

@@ -7,12 +7,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{
-    FragmentId, GatherRequest, Result, StridedSpan, compute_crc32c, count_span_bytes,
-};
+use epochstore_protocol::{FragmentId, GatherRequest, Result, StridedSpan, compute_crc32c, count_span_bytes};
 
 use super::{FragmentGather, clip_to_block, compute_cost_bytes, copy_spans, is_within_limits, visit_runs};
-use crate::coding::{iter_spare_parities, compute_decoding_factors, multiply_block};
+use crate::coding::{compute_decoding_factors, iter_spare_parities, multiply_block};
 use crate::format::{BLOCK_BYTES, iter_blocks};
 
 /// One attempt to decode a [`FragmentGather`].
