@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
+from epochstore._zarr_bounds import list_enclosing_paths
 from epochstore._zarr_calls import ABANDONED_DELETION_SECONDS, ARRAY_DOCUMENT_NAMES, build_legacy_deletion_error
 from epochstore._zarr_transactions import (
     CommitSize,
@@ -26,12 +27,6 @@ from epochstore.errors import ConditionFailedError, Error, OutcomeUnknownError
 
 if TYPE_CHECKING:
     from epochstore.zarr_store import ZarrStore
-
-
-def list_enclosing_paths(path: str) -> list[str]:
-    """Return the ancestors of `path`, outermost first, and `path`."""
-    names = path.split("/") if path else []
-    return ["/".join(names[:count]) for count in range(len(names) + 1)]
 
 
 def list_marker_keys(path: str) -> list[str]:

@@ -102,12 +102,12 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
         with self._report_deleted_container():
             return self._file_system._get_native().read_versions([*map(self._locate_key, keys)])
 
-    def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
+    def _read_blob(self, key: str, start: int, stop: int | None, probed_keys: Sequence[str] = ()) -> Blob | None:
         if not key:
             return None
         with self._report_deleted_container():
-            native = self._file_system._get_native()
-            fields = native.read_item(self._locate_key(key), start, stop, self._get_read_epoch())
+            native, probed_items = self._file_system._get_native(), [*map(self._locate_key, probed_keys)]
+            fields = native.read_item(self._locate_key(key), start, stop, self._get_read_epoch(), probed_items)
         return None if fields is None else Blob(*fields)
 
     def _store_blobs(self, conditions: Conditions, updates: Updates) -> int:

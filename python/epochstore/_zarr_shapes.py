@@ -105,7 +105,7 @@ async def clear_outer_elements(transaction: Transaction, array: AsyncArray[Any],
     await delete_outer_chunks(outer, array.shape)
     # The deletions have their own commit, because a quota may refuse the writes that follow.
     await asyncio.to_thread(transaction.commit_updates)
-    await _clear_truncated_elements(outer, array.shape)
+    await clear_truncated_elements(outer, array.shape)
     transaction.marker = transaction.updates[key] = None
     await asyncio.to_thread(transaction.commit_updates)
     transaction.conditions = conditions | {key: None}
@@ -126,7 +126,7 @@ def _iter_outer_chunks(array: AsyncArray[Any], shape: tuple[int, ...]) -> Iterat
         yield from itertools.product(*inner[:axis], outer[axis][len(inner[axis]) :], *outer[axis + 1 :])
 
 
-async def _clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...]) -> None:
+async def clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...]) -> None:
     """Reset the elements beyond `shape` in the chunks that remain, because later writes to those chunks keep them."""
     if not array.size:
         return

@@ -48,14 +48,16 @@ class Blob(NamedTuple):
     byte_count: int
     data: bytes
     """The requested range."""
+    probed_epochs: Sequence[int | None] = ()
+    """The epoch of the last write of each probed key, at the time of the read."""
 
 
 class ConditionalStore(Store):
     """A store to which the wrappers apply."""
 
     @abstractmethod
-    def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
-        """Return the bytes `[start:stop]` of `key`."""
+    def _read_blob(self, key: str, start: int, stop: int | None, probed_keys: Sequence[str] = ()) -> Blob | None:
+        """Return the bytes `[start:stop]` of `key`, and look up `probed_keys` in the same request."""
 
     @abstractmethod
     def _read_epochs(self, keys: Sequence[str]) -> Sequence[int | None]:

@@ -27,14 +27,13 @@ from zarr.core.sync import sync
 
 from epochstore._process import run_cleanup
 from epochstore._zarr_appends import DistributedAppend
+from epochstore._zarr_bounds import METADATA_NAMES
 from epochstore._zarr_calls import set_context
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_metadata import AppendedRegion, Resize, append_generation, deferred_resizes, resize_arrays
 from epochstore._zarr_shapes import copy_with_shape
 from epochstore._zarr_transactions import StaleHandleError, retry_conflicts
 from epochstore._zarr_updates import is_conditional
-
-_DOCUMENT_NAMES = ("zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata")
 
 
 class _AppendTarget(zarr.Array):  # type: ignore[type-arg]
@@ -148,7 +147,7 @@ async def _check_added_arrays(deferred: _DeferredAppend, known_names: set[str]) 
     group, dimension = deferred.store.zarr_group, deferred.store._append_dim
     lengths = {_find_length(copy_with_shape(array, shape), dimension) for array, shape, _ in deferred.resizes}
     names = {name async for name in group.store.list_dir(group.path)}
-    for name in names.difference(known_names, _DOCUMENT_NAMES):
+    for name in names.difference(known_names, METADATA_NAMES):
         try:
             node = await get_node(group.store, (group.store_path / name).path, group.metadata.zarr_format)
         except FileNotFoundError:

@@ -35,7 +35,7 @@ from fsspec.utils import tokenize
 
 from epochstore import _native
 from epochstore._file_caches import InstanceCache, find_tree
-from epochstore._file_mappers import is_mapper_call
+from epochstore._file_mappers import is_mapper_call, refuse_outer_elements
 from epochstore._file_moves import move_paths, pair_paths
 from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
 from epochstore._process import Handle, report_deleted_container, run_cleanup
@@ -310,11 +310,14 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             return super().cat_file(path, start, end, **options)
         for attempts_left in reversed(range(_READ_ATTEMPT_COUNT_MAX)):
             try:
-                return self._read_slice(self._strip_protocol(path), start, end)
+                data = self._read_slice(self._strip_protocol(path), start, end)
+                break
             except OSError as error:
                 if error.errno != errno.ESTALE or not attempts_left:
                     record_version(None)
                     raise
+        refuse_outer_elements(self, [self._strip_protocol(path)])
+        return data
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         """Read the short files of a list concurrently."""
@@ -325,7 +328,9 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         contents: list[bytes | None] = [None] * len(paths)
         try:
             with report_deleted_container(self._tree.container):
-                contents = self._get_native().read_short_files([*map(os.fsencode, paths)])
+                short_files = self._get_native().read_short_files([*map(os.fsencode, paths)])
+                refuse_outer_elements(self, [name for name, data in zip(paths, short_files, strict=True) if data])
+                contents = short_files
         except Error:
             # Otherwise `cat_file` finds the result of each path.
             if on_error == "raise":

@@ -52,6 +52,7 @@ from epochstore._zarr_updates import (
     record_read,
     wait_for_earlier_updates,
 )
+from epochstore._zarr_visibility import find_hidden_keys, read_visible_blob
 from epochstore.container import Container, Snapshot
 from epochstore.errors import (
     ConditionFailedError,
@@ -163,10 +164,10 @@ class ZarrStore(ConditionalStore):
         return values
 
     async def exists(self, key: str) -> bool:
-        return await asyncio.to_thread(self._read_blob, key, 0, 0) is not None
+        return await asyncio.to_thread(read_visible_blob, self, key, 0, 0) is not None
 
     async def getsize(self, key: str) -> int:
-        blob = await asyncio.to_thread(self._read_blob, key, 0, 0)
+        blob = await asyncio.to_thread(read_visible_blob, self, key, 0, 0)
         if blob is None:
             raise FileNotFoundError(key)
         return blob.byte_count
@@ -226,18 +227,25 @@ class ZarrStore(ConditionalStore):
         return self.list_prefix("")
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
-        async for keys in self._iter_pages(encode_key(prefix)):
+        async for page in self._iter_pages(encode_key(prefix)):
+            keys = [*map(decode_key, page)]
+            hidden_keys = await asyncio.to_thread(find_hidden_keys, self, keys)
             for key in keys:
-                yield decode_key(key)
+                if key not in hidden_keys:
+                    yield key
 
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
-        directory, seen_names = _format_directory(prefix), set()
-        async for keys in self._iter_pages(directory, skips_subdirectories=True):
-            for key in keys:
-                name = key.removeprefix(directory).partition(b"/")[0]
-                if name not in seen_names:
+        directory, seen_names = decode_key(_format_directory(prefix)), set()
+        async for page in self._iter_pages(encode_key(directory), skips_subdirectories=True):
+            first_keys: dict[str, str] = {}
+            for key in map(decode_key, page):
+                if (name := key.removeprefix(directory).partition("/")[0]) not in seen_names:
                     seen_names.add(name)
-                    yield decode_key(name)
+                    first_keys[name] = key
+            hidden_keys = await asyncio.to_thread(find_hidden_keys, self, [*first_keys.values()])
+            for name, key in first_keys.items():
+                if key not in hidden_keys or await anext(self.list_prefix(f"{directory}{name}/"), "") != "":
+                    yield name
 
     async def _iter_pages(self, prefix: bytes, skips_subdirectories: bool = False) -> AsyncIterator[Sequence[bytes]]:
         deleted_paths = await asyncio.to_thread(_zarr_deletion.read_deletion_times, self)
@@ -287,7 +295,7 @@ class ZarrStore(ConditionalStore):
     def _read_buffer(
         self, key: str, prototype: BufferPrototype | None, byte_range: ByteRequest | None, path: StorePath | None
     ) -> Buffer | None:
-        blob = self._read_blob(key, *_convert_byte_range(byte_range))
+        blob = read_visible_blob(self, key, *_convert_byte_range(byte_range))
         write_epoch = None if blob is None else blob.epoch
         if path is not None:
             record_read(path, write_epoch)
@@ -298,10 +306,12 @@ class ZarrStore(ConditionalStore):
             return None
         return (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
 
-    def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
+    def _read_blob(self, key: str, start: int, stop: int | None, probed_keys: Sequence[str] = ()) -> Blob | None:
         marker_keys = [] if key.startswith(INTERNAL_PREFIX) else _zarr_deletion.list_marker_keys(key.rpartition("/")[0])
         with self._report_deleted_container():
-            fields = self._open_blobs().get(key.encode(), start, stop, self._get_read_epoch(), marker_keys)
+            fields = self._open_blobs().get(
+                key.encode(), (start, stop), self._get_read_epoch(), marker_keys, probed_keys
+            )
         return None if fields is None else Blob(*fields)
 
     def _finish_update(self, key: str) -> contextlib.AbstractContextManager[Condition | None]:

@@ -226,7 +226,6 @@ def test_document_is_not_replaced_after_an_interrupted_shrink(run: epochstore.Ru
     assert file_system.cat_file(path) == document
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
 def test_growth_of_copied_keys_omits_outer_elements(run: epochstore.Run) -> None:
     source, target = shrink_without_clearing(run).store, zarr.storage.MemoryStore()
 

@@ -73,6 +73,18 @@ impl Lookup<'_> {
     }
 }
 
+/// The result of [`FileSystem::read_item`].
+pub struct ItemSlice {
+    /// The item's version.
+    pub epoch: Epoch,
+    /// The length of the whole item.
+    pub length: usize,
+    /// The selected bytes.
+    pub bytes: Bytes,
+    /// The version of each probed item when the item had `epoch`.
+    pub probed_versions: Vec<Option<Epoch>>,
+}
+
 impl FileSystem {
     /// Returns the read-only tree at `epoch`.
     pub fn with_epoch(&self, epoch: Epoch) -> Self {
@@ -85,23 +97,28 @@ impl FileSystem {
         self.retry_conflicts(|| self.look_up_items(&items)).await?.iter().map(Lookup::get_version).collect()
     }
 
-    /// Returns the length of one version of an item, and the bytes that `select_range` selects for that length.
+    /// Reads the bytes of one version of an item that `select_range` selects for its length. The same lookup finds the
+    /// versions of `probed_items`.
     pub async fn read_item(
         &self,
         item: &TreeItem,
+        probed_items: &[TreeItem],
         select_range: impl Fn(usize) -> Range<usize>,
-    ) -> Result<Option<Versioned<(usize, Bytes)>>> {
+    ) -> Result<Option<ItemSlice>> {
+        let items = Vec::from_iter([item].into_iter().chain(probed_items));
         self.retry_conflicts(|| async {
-            let lookup = self.look_up_items(&[item]).await?.remove(0);
+            let lookups = self.look_up_items(&items).await?;
+            let lookup = &lookups[0];
             let (Some(epoch), Some(stored)) = (lookup.get_version()?, &lookup.values[1]) else { return Ok(None) };
-            let value = match lookup.get_node()? {
+            let (length, bytes) = match lookup.get_node()? {
                 Some(node) => self.read_slice(node, &select_range).await.map_err(convert_removal_to_conflict)?,
                 None => {
                     let marker: Bytes = decode_value(&stored.value)?;
                     (marker.len(), marker.slice(select_range(marker.len())))
                 }
             };
-            Ok(Some(Versioned { epoch, value }))
+            let probed_versions = lookups[1..].iter().map(Lookup::get_version).collect::<Result<_>>()?;
+            Ok(Some(ItemSlice { epoch, length, bytes, probed_versions }))
         })
         .await
     }

@@ -46,7 +46,7 @@ mod whole_files;
 mod write_queue;
 mod write_time;
 
-pub use conditional::TreeItem;
+pub use conditional::{ItemSlice, TreeItem};
 pub use creator::Creator;
 pub use directory::{DirectoryEntry, NewNode};
 pub use error::{FileError, Result};

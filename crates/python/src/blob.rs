@@ -30,8 +30,8 @@ const LOOKUP_COUNT_MAX: usize = 64;
 /// A key, and the epoch of its blob's last write, or `None` if the blob must not exist.
 type Condition = (String, Option<u64>);
 
-/// The epoch of a blob's write, its length, and the requested bytes.
-pub(crate) type BlobTuple = (u64, usize, Py<PyBytes>);
+/// The fields of [`BlobSlices`].
+pub(crate) type BlobTuple = (u64, usize, Py<PyBytes>, Vec<Option<u64>>);
 
 /// The bounds of a Python slice: a negative `start` counts from the end, and both are clipped to the length.
 #[derive(Clone, Copy)]
@@ -47,16 +47,32 @@ impl Bounds {
     }
 }
 
-pub(crate) fn export_blob(py: Python<'_>, epoch: Epoch, length: usize, slices: &[Bytes]) -> PyResult<BlobTuple> {
-    let bytes = PyBytes::new_with(py, slices.iter().map(Bytes::len).sum(), |mut buffer| {
-        py.detach(|| {
-            for slice in slices {
-                buffer.split_off_mut(..slice.len()).expect("the lengths add up").copy_from_slice(slice);
-            }
-        });
-        Ok(())
-    })?;
-    Ok((epoch.0, length, bytes.unbind()))
+/// The result of a read.
+pub(crate) struct BlobSlices {
+    /// The epoch of the blob's write.
+    pub(crate) epoch: Epoch,
+    /// The length of the whole blob.
+    pub(crate) length: usize,
+    /// The requested bytes.
+    pub(crate) slices: Vec<Bytes>,
+    /// The epoch of the last write of each probed key.
+    pub(crate) probed_versions: Vec<Option<Epoch>>,
+}
+
+impl BlobSlices {
+    pub(crate) fn export_tuple(self, py: Python<'_>) -> PyResult<BlobTuple> {
+        let Self { epoch, length, slices, probed_versions } = self;
+        let bytes = PyBytes::new_with(py, slices.iter().map(Bytes::len).sum(), |mut buffer| {
+            py.detach(|| {
+                for slice in &slices {
+                    buffer.split_off_mut(..slice.len()).expect("the lengths add up").copy_from_slice(slice);
+                }
+            });
+            Ok(())
+        })?;
+        let probed_epochs = probed_versions.into_iter().map(|version| version.map(|epoch| epoch.0)).collect();
+        Ok((epoch.0, length, bytes.unbind(), probed_epochs))
+    }
 }
 
 fn find_parts(range: &Range<usize>) -> Range<usize> {
@@ -90,15 +106,16 @@ impl NativeBlobStore {
         Ok(())
     }
 
-    /// Returns the epoch of the blob's write, its length and the slices within `bounds`. Each lookup reads the header
-    /// and the parts at one epoch. The blob counts as missing if one of `tombstone_keys` then has a non-empty value.
+    /// Reads the bytes within `bounds`. Each lookup reads the header, the parts and the headers of `probed_keys` at one
+    /// epoch. The blob counts as missing if one of `tombstone_keys` then has a non-empty value.
     async fn read_blob(
         &self,
         key: &[u8],
         tombstone_keys: &[String],
+        probed_keys: &[String],
         bounds: Bounds,
         position: &ReadPosition,
-    ) -> Result<Option<(Epoch, usize, Vec<Bytes>)>> {
+    ) -> Result<Option<BlobSlices>> {
         let report_malformed =
             |cause: &str| Error::Malformed(format!("Zarr key {:?} {cause}", String::from_utf8_lossy(key)));
         let mut parts = if bounds.start < 0 { 0..0 } else { find_parts(&bounds.resolve(isize::MAX as usize)) };
@@ -106,8 +123,9 @@ impl NativeBlobStore {
         for _ in 0..LOOKUP_COUNT_MAX {
             let part_akeys: Vec<_> = parts.clone().map(format_part_akey).collect();
             let mut keys: Vec<_> = part_akeys.iter().map(|akey| (key, &akey[..])).chain([(key, HEADER_AKEY)]).collect();
-            keys.extend(tombstone_keys.iter().map(|key| (key.as_bytes(), HEADER_AKEY)));
+            keys.extend(tombstone_keys.iter().chain(probed_keys).map(|key| (key.as_bytes(), HEADER_AKEY)));
             let mut values = self.0.get_many(&keys, position).await?.value;
+            let probed_headers = values.split_off(keys.len() - probed_keys.len());
             for tombstone in values.split_off(parts.len() + 1).into_iter().flatten() {
                 if decode::<(u8, usize)>(&tombstone.value)?.1 > 0 {
                     return Ok(None);
@@ -132,7 +150,9 @@ impl NativeBlobStore {
                 let part = part.ok_or_else(|| report_malformed(&format!("lacks part {index} of {length} bytes")))?;
                 Ok(part.value.slice(range.start.saturating_sub(offset)..PART_BYTES.min(range.end - offset)))
             };
-            return Ok(Some((header.epoch, length, required_parts.map(slice_part).collect::<Result<_>>()?)));
+            let slices = required_parts.map(slice_part).collect::<Result<_>>()?;
+            let probed_versions = probed_headers.into_iter().map(|header| header.map(|header| header.epoch)).collect();
+            return Ok(Some(BlobSlices { epoch: header.epoch, length, slices, probed_versions }));
         }
         Err(Error::Unavailable(format!(
             "Zarr key {:?} changes its length during every read",
@@ -173,19 +193,19 @@ impl NativeBlobStore {
         Ok(headers.into_iter().map(|header| header.map(|header| header.epoch.0)).collect())
     }
 
-    /// Returns the epoch of the blob's write, its length and its bytes `[start:stop]`. See `read_blob`.
+    /// Reads the bytes `[start:stop]` of a blob. See `read_blob`.
     fn get(
         &self,
         py: Python<'_>,
         key: &[u8],
-        start: isize,
-        stop: Option<usize>,
+        bounds: (isize, Option<usize>),
         position: Position,
         tombstone_keys: Vec<String>,
+        probed_keys: Vec<String>,
     ) -> PyResult<Option<BlobTuple>> {
-        let blob = block_on(py, async || {
-            self.read_blob(key, &tombstone_keys, Bounds { start, stop }, &position.into()).await
-        })?;
-        blob.map(|(epoch, length, slices)| export_blob(py, epoch, length, &slices)).transpose()
+        let bounds = Bounds { start: bounds.0, stop: bounds.1 };
+        let blob =
+            block_on(py, async || self.read_blob(key, &tombstone_keys, &probed_keys, bounds, &position.into()).await)?;
+        blob.map(|blob| blob.export_tuple(py)).transpose()
     }
 }

@@ -2,15 +2,15 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use epochstore_client::{Epoch, Versioned};
+use epochstore_client::Epoch;
 use epochstore_files::{
-    AttributeChanges, BufferLimits, Creation, File, FileError, FileSystem, Metadata, Node, NodeKind, OpenOptions,
-    TreeItem,
+    AttributeChanges, BufferLimits, Creation, File, FileError, FileSystem, ItemSlice, Metadata, Node, NodeKind,
+    OpenOptions, TreeItem,
 };
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 
-use crate::blob::{BlobTuple, Bounds, export_blob};
+use crate::blob::{BlobSlices, BlobTuple, Bounds};
 use crate::buffer::{Memory, share_bytes};
 use crate::container::NativeContainer;
 use crate::convert::convert_error;
@@ -136,10 +136,15 @@ impl NativeFileSystem {
         start: isize,
         stop: Option<usize>,
         epoch: Option<u64>,
+        probed_items: Vec<ItemTuple>,
     ) -> PyResult<Option<BlobTuple>> {
+        let (item, probed_items) = (import_item(item), Vec::from_iter(probed_items.into_iter().map(import_item)));
         let select_range = |length| Bounds { start, stop }.resolve(length);
-        let blob = run_file_call(py, self.select_epoch(epoch).read_item(&import_item(item), select_range))?;
-        blob.map(|Versioned { epoch, value: (length, bytes) }| export_blob(py, epoch, length, &[bytes])).transpose()
+        let blob = run_file_call(py, self.select_epoch(epoch).read_item(&item, &probed_items, select_range))?;
+        blob.map(|ItemSlice { epoch, length, bytes, probed_versions }| {
+            BlobSlices { epoch, length, slices: vec![bytes], probed_versions }.export_tuple(py)
+        })
+        .transpose()
     }
 
     fn replace_items(

@@ -22,8 +22,16 @@ Other file names cost a comparison; a write of a document costs one more read.
 
 **Limit.** An array that 0.5.0 left unfinished has no flag, so only its growth on a mount is refused. The changelog has the upgrade step.
 
-**Open.** A copy that never opens the flag succeeds. `cp -r ARRAY/*` did while the flag's name began with a dot. A loop over the keys of the URL's store still does, because its
-listing omits the flag; by reading, so does one over a `ZarrStore`, which has none. `list` and `list_prefix` could refuse while a marker exists below their prefix, with another method for Zarr's own calls.
-`test_growth_of_copied_keys_omits_outer_elements` is expected to fail.
+**Copies of keys** never opened the flag: a URL's listing omits it, and a `ZarrStore` has none. (`cp -r ARRAY/*` missed it too, while its name began with a dot.)
+Now a store shows the keys as they will be after the clearing. It hides outer chunks from reads and listings, and encodes a boundary chunk again without its outer elements.
+The request that looks up a chunk also looks up the markers of its ancestors, so a read has no further round trip unless one exists. A listing has one more per page.
+Updates read the stored bytes, because they must keep a live append's values. So do partial reads of a shard, which would otherwise encode it once per inner chunk.
+A mapper has no codecs, so it refuses those chunks; Zarr 3 reads a mapper's arrays through the store.
 
-**Tests.** `zarr_local_growth_after_killed_resize`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
+- Refusing `list` and `list_prefix` was rejected: recursion with `list_dir` and computed keys bypass it, and `nbytes_stored` would fail beside a live append.
+- Refusing boundary chunks in the store was rejected: without another wrapper, a store cannot tell an array's read from a copy's.
+
+**Not covered.** At the level of files, the flag is part of the array: a copy that names its files and excludes the flag is incomplete. A copy that overlaps
+the commit of a shape can pair the old document with new chunks, as in any store; copy from a snapshot.
+
+**Tests.** `zarr_local_growth_after_killed_resize`, `test_zarr_key_copies.py`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
