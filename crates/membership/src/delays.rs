@@ -42,11 +42,21 @@ impl DecayingDelay {
     }
 }
 
+fn get_peak(peak: Option<DecayingDelay>, now: Duration) -> Duration {
+    peak.map_or(Duration::ZERO, |peak| peak.get_value(now))
+}
+
+fn raise_peak(peak: &mut Option<DecayingDelay>, now: Duration, delay: Duration) {
+    *peak = Some(DecayingDelay { initial_value: get_peak(*peak, now).max(delay), start_time: now });
+}
+
 /// The delays that one server knows of.
 #[derive(Default)]
 pub struct DelayTable {
     /// The peak of how late this thread's timers fire.
     scheduling_delay: Option<DecayingDelay>,
+    /// The peak of how late all peers have answered this server at once, which shows the delay of its own link.
+    own_delay: Option<DecayingDelay>,
     /// The highest peaks of distinct failure units, in descending order.
     answer_delays: Vec<(ServerId, DecayingDelay)>,
     units: Arc<FailureUnits>,
@@ -89,6 +99,11 @@ impl DelayTable {
         self.record_answer_delay(now, server, unresponsive_time);
     }
 
+    /// Records a delay that the relays had too. It extends all timeouts of this server, which would otherwise accuse its peers.
+    pub(crate) fn record_own_delay(&mut self, now: Duration, delay: Duration) {
+        raise_peak(&mut self.own_delay, now, delay.min(ANSWER_DELAY_MAX));
+    }
+
     /// Returns the samples that a datagram carries.
     pub fn list_samples(&mut self, now: Duration) -> DelaySamples {
         let peaks = &mut self.answer_delays;
@@ -105,21 +120,17 @@ impl DelayTable {
 
     /// Records how late a timer of this thread has fired.
     pub fn record_scheduling_delay(&mut self, now: Duration, delay: Duration) {
-        let initial_value = self.get_scheduling_delay(now).max(delay.min(SCHEDULING_DELAY_MAX));
-        self.scheduling_delay = Some(DecayingDelay { initial_value, start_time: now });
-    }
-
-    fn get_scheduling_delay(&self, now: Duration) -> Duration {
-        self.scheduling_delay.map_or(Duration::ZERO, |peak| peak.get_value(now))
+        raise_peak(&mut self.scheduling_delay, now, delay.min(SCHEDULING_DELAY_MAX));
     }
 
     /// Returns for how long `server` may be silent. `None` stands for the server with the longest timeout.
     pub fn get_response_timeout(&self, now: Duration, server: Option<ServerId>) -> Duration {
         let peaks = &self.answer_delays;
-        let own_peak = peaks.iter().find(|(id, _)| server.is_none_or(|server| self.units.get_unit(server) == *id));
-        let answer_delay = own_peak.or(peaks.get(SAMPLE_COUNT_MAX - 1)).map(|(_, peak)| peak.get_value(now));
-        let timeout = RESPONSE_TIMEOUT_MIN + self.get_scheduling_delay(now) * SCHEDULING_DELAY_FACTOR;
-        timeout.max(answer_delay.unwrap_or_default() * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)
+        let unit_peak = peaks.iter().find(|(id, _)| server.is_none_or(|server| self.units.get_unit(server) == *id));
+        let answer_peak = unit_peak.or(peaks.get(SAMPLE_COUNT_MAX - 1)).map(|(_, peak)| *peak);
+        let answer_delay = get_peak(answer_peak, now).max(get_peak(self.own_delay, now));
+        let timeout = RESPONSE_TIMEOUT_MIN + get_peak(self.scheduling_delay, now) * SCHEDULING_DELAY_FACTOR;
+        timeout.max(answer_delay * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)
     }
 
     /// Returns whether several failure units answer very late. This server's own scheduling delay says nothing about that.

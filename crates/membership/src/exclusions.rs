@@ -17,6 +17,8 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay before a readmission doubles with each exclusion, from the minimum to the maximum.
 const READMISSION_DELAY_MIN: Duration = Duration::from_millis(500);
 const READMISSION_DELAY_MAX: Duration = Duration::from_secs(64);
+/// The minimum for a late server, which may answer promptly only because it has no load while it is down.
+const LATE_READMISSION_DELAY_MIN: Duration = Duration::from_secs(15);
 /// Each period of this length in which a server stays in the pool halves its readmission delay.
 const STABLE_PERIOD: Duration = Duration::from_secs(15);
 /// Upper bound of the peers that must reach a server before it is readmitted.
@@ -40,10 +42,13 @@ pub enum FailureKind {
     DiskHung,
     /// It has measured repeated outages of its own link.
     Flapping,
+    /// It answers pings seconds later than the other servers.
+    Late,
 }
 
 struct Exclusion {
     instance: ServerInstance,
+    failure_kind: FailureKind,
     readmission_delay: Duration,
     /// The earliest time of the readmission, and after it the actual time.
     readmission_time: Duration,
@@ -144,7 +149,7 @@ impl SuspectTable {
     }
 
     /// A new incarnation starts with the minimum delay.
-    pub fn record_exclusion(&mut self, now: Duration, instance: ServerInstance) {
+    pub fn record_exclusion(&mut self, now: Duration, instance: ServerInstance, failure_kind: FailureKind) {
         let previous = self.exclusions.get(&instance.server).filter(|exclusion| exclusion.instance == instance);
         if previous.is_some_and(|previous| now < previous.readmission_time) {
             return;
@@ -153,10 +158,11 @@ impl SuspectTable {
             let stable_periods = now.saturating_sub(previous.readmission_time).div_duration_f64(STABLE_PERIOD);
             previous.readmission_delay.mul_f64(2.0 * 0.5_f64.powf(stable_periods.floor()))
         });
-        let readmission_delay = readmission_delay.clamp(READMISSION_DELAY_MIN, READMISSION_DELAY_MAX);
+        let delay_min = if failure_kind == FailureKind::Late { LATE_READMISSION_DELAY_MIN } else { READMISSION_DELAY_MIN };
+        let readmission_delay = readmission_delay.clamp(delay_min, READMISSION_DELAY_MAX);
         let witnesses = self.list_link_peers(instance).into_iter().take(WITNESS_COUNT_MAX).collect();
         self.broken_links.retain(|ends, _| !ends.contains(&instance));
-        let exclusion = Exclusion { instance, readmission_delay, readmission_time: now + readmission_delay, witnesses };
+        let exclusion = Exclusion { instance, failure_kind, readmission_delay, readmission_time: now + readmission_delay, witnesses };
         self.exclusions.insert(instance.server, exclusion);
     }
 
@@ -166,6 +172,13 @@ impl SuspectTable {
             Some(exclusion) => (now >= exclusion.readmission_time).then(|| exclusion.witnesses.clone()),
             None => Some(Vec::new()),
         }
+    }
+
+    /// Returns whether the readmission of `instance` needs an answer within [`crate::RESPONSE_TIMEOUT_MIN`], however long
+    /// the timeouts are.
+    pub fn needs_prompt_answer(&self, instance: ServerInstance) -> bool {
+        let exclusion = self.exclusions.get(&instance.server);
+        exclusion.is_some_and(|exclusion| (exclusion.instance, exclusion.failure_kind) == (instance, FailureKind::Late))
     }
 
     /// Starts the period in which the readmission delay of `instance` decays.
@@ -193,7 +206,7 @@ mod tests {
             let (mut table, now) = (SuspectTable::default(), Duration::ZERO);
             let results = links.map(|(reporter, suspect)| table.record_broken_link(now, reporter, suspect));
             assert_eq!(results, [None, Some(isolated)]);
-            table.record_exclusion(now, isolated);
+            table.record_exclusion(now, isolated, FailureKind::Unreachable);
             assert_eq!(table.get_witnesses(now + READMISSION_DELAY_MIN, isolated), Some(vec![first, second]));
         }
     }
@@ -234,7 +247,7 @@ mod tests {
         let (mut table, report_time) = (SuspectTable::default(), Duration::ZERO);
         let ([first, second], now) = ([0, 1].map(make_instance), report_time + LINK_TIMEOUT);
         assert_eq!(table.choose_link_end(now, report_time, [first, second], Some(second)), Some(second));
-        table.record_exclusion(now, second);
+        table.record_exclusion(now, second, FailureKind::Unreachable);
         assert_eq!(table.choose_link_end(now, report_time, [second, first], Some(first)), None);
         let later = now + READMISSION_DELAY_MIN;
         table.record_readmission(later, second);
@@ -246,7 +259,7 @@ mod tests {
         let (mut table, mut now, instance) = (SuspectTable::default(), Duration::ZERO, make_instance(0));
         for (stable_period_count, expected_factor) in [(0, 1), (0, 2), (0, 4), (0, 8), (2, 4), (100, 1)] {
             now += STABLE_PERIOD * stable_period_count;
-            table.record_exclusion(now, instance);
+            table.record_exclusion(now, instance, FailureKind::Silent);
             now += READMISSION_DELAY_MIN * expected_factor;
             assert_eq!(table.get_witnesses(now - Duration::from_millis(1), instance), None);
             assert_eq!(table.get_witnesses(now, instance), Some(vec![]));

@@ -6,6 +6,7 @@ use epochstore_protocol::{PoolMap, ServerId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use crate::lateness::LATE_ROUND_TRIP_MIN;
 use crate::probes::PingTimer;
 use crate::{ANSWER_DELAY_MAX, DelayTable, FailureKind, ProbeContext, ProbeStep, SUSPECT_PROBE_INDEX};
 
@@ -33,6 +34,7 @@ pub struct Investigation {
     late_server: ServerId,
     /// When indirect answers extended the investigation, by `timer`.
     extension_start: Option<Duration>,
+    is_late_report_due: bool,
 }
 
 impl Investigation {
@@ -57,7 +59,13 @@ impl Investigation {
             control_ping_count: 0,
             late_server: suspect,
             extension_start: None,
+            is_late_report_due: false,
         }
+    }
+
+    /// Returns whether to report the suspect as `Late` now. The investigation continues, because its timeout is longer.
+    pub fn take_late_report(&mut self) -> bool {
+        std::mem::take(&mut self.is_late_report_due)
     }
 
     /// Ends with the failure to report, if any.
@@ -68,7 +76,7 @@ impl Investigation {
             [INDIRECT_PROBE_INDEX, CONTROL_PROBE_INDEX].map(|index| context.get_acknowledgment_count(index));
         self.late_server = if 2 * control_count < self.control_ping_count { self.own_server } else { suspect };
         if context.get_acknowledgment_count(SUSPECT_PROBE_INDEX) > 0 {
-            context.delays.record_answer(context.now, self.late_server, self.prior_unresponsive_time + elapsed);
+            self.record_delay(context.now, context.delays, self.prior_unresponsive_time + elapsed);
             return ProbeStep::Done(None);
         }
         let timeout = context.delays.get_response_timeout(context.now, Some(suspect));
@@ -87,6 +95,9 @@ impl Investigation {
         if let Some(round_index) = self.timer.take_due_round(context, suspect) {
             context.send_ping(SUSPECT_PROBE_INDEX, suspect, None);
             if (round_index + 1).is_multiple_of(PING_COUNT_PER_RELAY_ROUND) {
+                self.is_late_report_due = self.prior_unresponsive_time + elapsed >= LATE_ROUND_TRIP_MIN
+                    && self.late_server == suspect
+                    && control_count > 0;
                 for &relay in &self.relays {
                     context.send_ping(INDIRECT_PROBE_INDEX, suspect, Some(relay));
                     context.send_ping(CONTROL_PROBE_INDEX, relay, None);
@@ -102,7 +113,14 @@ impl Investigation {
     pub fn record_late_answer(&self, now: Duration, delays: &mut DelayTable) {
         let delay = now.saturating_sub(self.start_time);
         if delay <= ANSWER_DELAY_MAX {
-            delays.record_answer(now, self.late_server, delay);
+            self.record_delay(now, delays, delay);
+        }
+    }
+
+    fn record_delay(&self, now: Duration, delays: &mut DelayTable, delay: Duration) {
+        delays.record_answer(now, self.late_server, delay);
+        if self.late_server == self.own_server {
+            delays.record_own_delay(now, delay);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The decisions about which servers are down, slow or fit to return, and about the pool time. No I/O.
+//! The decisions about which servers are down, late, slow or fit to return, and about the pool time. No I/O.
 //!
 //! Messages, random numbers and the time are parameters. A time is the [`std::time::Duration`] since any fixed origin.
 //! The `pool` crate supplies sockets and timers, and the simulator supplies models of them.
@@ -9,6 +9,7 @@ mod delays;
 mod exclusions;
 mod failure_units;
 mod investigation;
+mod lateness;
 mod outages;
 mod probes;
 pub mod speed;
@@ -19,6 +20,7 @@ pub use delays::{ANSWER_DELAY_MAX, DelaySamples, DelayTable, RESPONSE_TIMEOUT_MI
 pub use exclusions::{FailureKind, SuspectTable};
 pub use failure_units::FailureUnits;
 pub use investigation::Investigation;
+pub use lateness::{LATENESS_ROUND_INTERVAL, LatenessMonitor, LatenessOutput, choose_late_exclusions};
 pub use outages::{OutageMessage, OutageMonitor, OutageOutput};
 pub use probes::{
     PROBE_INTERVAL, PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep, RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX,

@@ -8,9 +8,9 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::{DelaySamples, OutageMessage};
+use epochstore_membership::{DelaySamples, OutageMessage, Ping};
 use epochstore_protocol::{
-    ClockReading, Incarnation, MapVersion, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold,
+    ClockReading, Incarnation, MapVersion, PoolMap, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold,
     encode, get_monotonic_time,
 };
 use epochstore_transport::{confirm_address, resolve_host};
@@ -137,11 +137,15 @@ impl<'a> Probe<'a> {
     }
 
     pub fn send_ping(&self, target: &str) {
-        send_datagram(self.node, target, Body::Ping { nonce: self.nonce, target: target.into(), origin: None });
+        send_ping_to_address(self.node, self.nonce, target, None);
     }
 
     pub fn send_indirect_ping(&self, relay: &str, target: &str) {
-        send_datagram(self.node, relay, Body::Relay { nonce: self.nonce, target: target.into() });
+        send_ping_to_address(self.node, self.nonce, target, Some(relay));
+    }
+
+    pub fn get_nonce(&self) -> u64 {
+        self.nonce
     }
 
     pub fn get_acknowledgment_count(&self) -> u32 {
@@ -162,6 +166,19 @@ impl Drop for Probe<'_> {
     fn drop(&mut self) {
         self.node.socket.probes.lock().remove(&self.nonce);
     }
+}
+
+fn send_ping_to_address(node: &Arc<Node>, nonce: u64, target: &str, relay: Option<&str>) {
+    match relay {
+        Some(relay) => send_datagram(node, relay, Body::Relay { nonce, target: target.into() }),
+        None => send_datagram(node, target, Body::Ping { nonce, target: target.into(), origin: None }),
+    }
+}
+
+/// `map` must list the servers of `ping`.
+pub(crate) fn send_ping(node: &Arc<Node>, map: &PoolMap, nonce: u64, ping: Ping) {
+    let get_address = |server: ServerId| map.servers[server.0 as usize].address.as_str();
+    send_ping_to_address(node, nonce, get_address(ping.target), ping.relay.map(get_address));
 }
 
 fn seal_body(node: &Node, body: Body) -> Vec<u8> {
@@ -264,6 +281,8 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
                         .insert(sender.clone(), ProbeAnswer { map_version: versions.map, has_same_revocations });
                 }
                 probe.acknowledgment_count.send_modify(|count| *count = count.saturating_add(1));
+            } else {
+                detector::record_round_acknowledgment(node, nonce);
             }
             detector::check_incarnation(node, &sender, incarnation);
         }

@@ -100,6 +100,7 @@ impl Node {
         self.spawn_critical_task(registration::maintain_registration(self.clone()));
         self.spawn_critical_task(detector::probe_servers(self.clone()));
         self.spawn_critical_task(detector::monitor_outages(self.clone()));
+        self.spawn_critical_task(detector::monitor_lateness(self.clone()));
         self.spawn_critical_task(timekeeping::run_rounds(self.clone()));
         self.spawn_critical_task(timekeeping::announce_floors(self.clone()));
     }

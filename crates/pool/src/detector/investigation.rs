@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::delays::Delays;
 use super::probe_set::ProbeSet;
+use super::reports::send_late_report;
 use super::{FailureKind, choose_peers, find_instance};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
@@ -27,6 +28,7 @@ const CONNECT_DELAY_MAX: Duration = Duration::from_secs(1);
 const SERVICE_ATTEMPT_COUNT: u32 = 4;
 /// The count of servers that both ends of a broken link are asked to ping.
 const LINK_PEER_COUNT: usize = 16;
+const PROMPT_PING_COUNT: u32 = 10;
 
 /// Tests a server that has left a ping unanswered for `prior_unresponsive_time`, and sends the failure kind. It then still
 /// listens for a late answer.
@@ -44,7 +46,11 @@ pub(super) async fn investigate_server(
         Investigation::new(now, &map, own_server, suspect.server, prior_unresponsive_time, &mut rand::rng());
     let run_investigation = async {
         loop {
-            match probes.run_step(|context| investigation.poll_step(context)) {
+            let step = probes.run_step(|context| investigation.poll_step(context));
+            if investigation.take_late_report() {
+                send_late_report(&node, instance, suspect);
+            }
+            match step {
                 ProbeStep::Wait(duration) => probes.wait_for_next_step(duration).await,
                 ProbeStep::Done(finding) => return finding,
             }
@@ -131,6 +137,18 @@ async fn is_ping_answered(node: &Arc<Node>, send_ping: impl Fn(&Probe<'_>)) -> b
 
 pub(crate) async fn is_answering_pings(node: &Arc<Node>, address: &str) -> bool {
     is_ping_answered(node, |probe| probe.send_ping(address)).await
+}
+
+/// Returns whether a ping is answered within the shortest response timeout, which no delay extends.
+pub(crate) async fn is_answering_promptly(node: &Arc<Node>, address: &str) -> bool {
+    let probe = Probe::new(node);
+    for _ in 0..PROMPT_PING_COUNT {
+        probe.send_ping(address);
+        if timeout(RESPONSE_TIMEOUT_MIN / PROMPT_PING_COUNT, probe.wait_for_acknowledgment()).await.is_ok() {
+            return true;
+        }
+    }
+    false
 }
 
 /// Returns whether `relay` and `target` can exchange datagrams.

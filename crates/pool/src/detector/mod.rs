@@ -3,12 +3,13 @@
 //! Each server pings its successor in id order, and less often a random server. A late ping, or a report from a client
 //! or a group, starts an investigation with more pings, indirect pings and TCP connects. Its result goes to the pool
 //! service's leader, which checks it again before the map changes. A late ping also makes the server measure
-//! the outages of its own link. See `journal/failure-detection.md`.
+//! the outages of its own link, and a very late one makes the voters measure the suspect. See `journal/failure-detection.md`.
 
 mod delays;
 mod disk;
 mod investigation;
 mod large_packets;
+mod lateness;
 mod outages;
 mod probe_set;
 mod reports;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_membership::{
-    FailureKind, OutageMonitor, PROBE_TIMEOUT, RANDOM_PROBE_TICK_COUNT, choose_probe_target, draw_probe_interval,
+    FailureKind, LatenessMonitor, OutageMonitor, PROBE_TIMEOUT, RANDOM_PROBE_TICK_COUNT, choose_probe_target, draw_probe_interval,
 };
 use epochstore_protocol::{Incarnation, MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use futures::future::join_all;
@@ -31,8 +32,9 @@ use tokio::time::{Instant, sleep, timeout};
 use delays::Delays;
 pub(crate) use disk::measure_disk;
 use investigation::investigate_server;
-pub(crate) use investigation::{examine_link, is_answering_pings, is_reachable_through, is_serving_requests};
+pub(crate) use investigation::{examine_link, is_answering_pings, is_answering_promptly, is_reachable_through, is_serving_requests};
 pub(crate) use large_packets::{PaddedPing, answer_padded_ping, is_dropping_large_packets, start_large_packet_check};
+pub(crate) use lateness::{monitor_lateness, record_round_acknowledgment};
 pub(crate) use outages::{handle_outage_message, monitor_outages};
 pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_report};
 use timer::KernelTimer;
@@ -78,6 +80,8 @@ pub(crate) struct Detector {
     pub delays: Delays,
     outages: Mutex<OutageMonitor>,
     outage_wakeup: Notify,
+    lateness: Mutex<LatenessMonitor>,
+    lateness_wakeup: Notify,
     /// When each server last sent a `Heartbeat` to this one.
     heartbeat_times: Mutex<HashMap<ServerId, Instant>>,
     /// Each running confirmation of a failure holds a clone.

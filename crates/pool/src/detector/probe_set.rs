@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::{Ping, ProbeContext, ProbeStep, SUSPECT_PROBE_INDEX};
-use epochstore_protocol::{PoolMap, ServerId};
+use epochstore_membership::{ProbeContext, ProbeStep, SUSPECT_PROBE_INDEX};
+use epochstore_protocol::PoolMap;
 use tokio::time::{sleep, timeout};
 
-use crate::datagram::Probe;
+use crate::datagram::{Probe, send_ping};
 use crate::node::Node;
 
 /// The probes of one state machine, by their index.
@@ -33,13 +33,9 @@ impl<'a> ProbeSet<'a> {
             let mut context = ProbeContext { now, delays, acknowledgment_counts, pings: Vec::new() };
             (poll_step(&mut context), context.pings)
         });
-        for Ping { probe_index, target, relay } in pings {
-            self.probes.resize_with(self.probes.len().max(probe_index + 1), || Probe::new(self.node));
-            let get_address = |server: ServerId| &self.map.servers[server.0 as usize].address;
-            match relay {
-                Some(relay) => self.probes[probe_index].send_indirect_ping(get_address(relay), get_address(target)),
-                None => self.probes[probe_index].send_ping(get_address(target)),
-            }
+        for ping in pings {
+            self.probes.resize_with(self.probes.len().max(ping.probe_index + 1), || Probe::new(self.node));
+            send_ping(self.node, self.map, self.probes[ping.probe_index].get_nonce(), ping);
         }
         step
     }

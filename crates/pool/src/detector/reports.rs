@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::investigation::wait_for_refusal;
+use super::lateness::record_late_report;
 use super::probe_set::ProbeSet;
 use super::{Check, FailureKind, start_check, suspect_address};
 use crate::datagram::{Body, send_to_all};
@@ -91,8 +92,19 @@ pub(super) fn send_flapping_report(node: &Arc<Node>, instance: ServerInstance) {
     receive_report(node, report);
 }
 
+/// Asks all voters to measure `suspect`, because the leader may be late too.
+pub(super) fn send_late_report(node: &Arc<Node>, reporter: ServerInstance, suspect: ServerInstance) {
+    let Some((leader, map)) = node.view.get_leader().zip(node.view.get_map()) else { return };
+    let report = Report { reporter, suspect, failure_kind: FailureKind::Late, unresponsive_milliseconds: 0 };
+    let voters = leader.voters.iter().filter(|&&voter| voter != suspect.server);
+    send_to_all(node, voters.filter_map(|&voter| Some(map.get_server(voter)?.address.as_str())), Body::Report(report));
+}
+
 pub(crate) fn receive_report(node: &Arc<Node>, report: Report) {
     let Some(voter) = node.voter.get_voter() else { return };
+    if report.failure_kind == FailureKind::Late {
+        return record_late_report(node, report.suspect.server);
+    }
     if let Some(leader) = voter.get_leader() {
         return leader.handle_report(node, report);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::FailureKind;
+use epochstore_membership::{FailureKind, choose_late_exclusions};
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use futures::future::join_all;
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Leader;
 use crate::MembershipChange;
 use crate::detector::{
-    Report, confirm_failure, examine_link, is_answering_pings, is_dropping_large_packets, is_reachable_through,
+    Report, confirm_failure, examine_link, is_answering_pings, is_answering_promptly, is_dropping_large_packets, is_reachable_through,
     is_serving_requests,
 };
 use crate::node::{Node, run_with_timeout};
@@ -52,13 +52,27 @@ impl Leader {
                 drop(unit_confirmation);
                 return sleep(REPORT_LIFETIME).await;
             }
-            join_all(failed_servers.into_iter().map(|failed| self.mark_down(&node, report, failed))).await;
+            let mark_down = |failed| self.mark_down(&node, failed, reporter.server, failure_kind);
+            join_all(failed_servers.into_iter().map(mark_down)).await;
         });
     }
 
-    async fn mark_down(&self, node: &Node, Report { reporter, failure_kind, .. }: Report, failed: ServerInstance) {
-        tracing::warn!(server = %failed.server, reporter = %reporter.server, ?failure_kind, "marking a server down");
-        self.suspects.lock().record_exclusion(node.detector.delays.get_time(), failed);
+    /// Marks as many of `late_instances` down as the budget allows. The monitor repeats its verdict, so one can be dropped.
+    pub(crate) async fn exclude_late_servers(&self, node: &Node, late_instances: Vec<ServerInstance>) {
+        let Ok(_exclusive) = self.lateness_lock.try_lock() else { return };
+        let Ok(map) = run_with_timeout(LEADER_TIMEOUT, self.read_latest_map()).await else { return };
+        let Some(own_instance) = node.view.get_instance() else { return };
+        let current = late_instances.into_iter().filter(|&late| map.get_instance(late.server) == Some(late));
+        let late_servers = Vec::from_iter(current.map(|late| late.server));
+        let servers = choose_late_exclusions(&map, &node.detector.delays.get_units(&map), &late_servers);
+        let allowed = servers.into_iter().filter(|&server| self.is_exclusion_allowed(node, server));
+        let instances = allowed.filter_map(|server| map.get_instance(server));
+        join_all(instances.map(|late| self.mark_down(node, late, own_instance.server, FailureKind::Late))).await;
+    }
+
+    async fn mark_down(&self, node: &Node, failed: ServerInstance, reporter: ServerId, failure_kind: FailureKind) {
+        tracing::warn!(server = %failed.server, %reporter, ?failure_kind, "marking a server down");
+        self.suspects.lock().record_exclusion(node.detector.delays.get_time(), failed, failure_kind);
         if let Err(error) = self.change_membership(MembershipChange::MarkDown(failed)).await {
             tracing::warn!(server = %failed.server, %error, "cannot mark a server down");
         }
@@ -75,8 +89,13 @@ impl Leader {
         if !self.is_exclusion_allowed(node, suspect.server) {
             return None;
         }
-        let choose_end = |default_end| {
-            self.suspects.lock().choose_link_end(delays.get_time(), arrival_time, [reporter, suspect], default_end)
+        let choose_end = async |default_end| {
+            // A late server's tests of healthy peers fail, as do theirs of it. That is no broken link of the prompt end.
+            let (is_reporter_prompt, is_suspect_prompt) =
+                tokio::join!(is_answering_promptly(node, &reporter_address), is_answering_promptly(node, &address));
+            let ends = [reporter, suspect];
+            let end = self.suspects.lock().choose_link_end(delays.get_time(), arrival_time, ends, default_end)?;
+            Some(if is_reporter_prompt == is_suspect_prompt { end } else { ends[usize::from(is_reporter_prompt)] })
         };
         let is_recent = delays.get_time() < arrival_time + REPORT_LIFETIME;
         let unresponsive_time = if is_recent { report.get_unresponsive_time() } else { Duration::ZERO };
@@ -86,13 +105,15 @@ impl Leader {
             }
             // The reporter's test was on new connections, so a success elsewhere means a broken link.
             FailureKind::NotServing if is_serving_all_sizes(node, suspect.server, &address).await => {
-                (reporter != suspect).then(|| choose_end(None))?
+                (reporter != suspect).then(|| choose_end(None))?.await
             }
             FailureKind::Unreachable => {
                 let weaker_index = examine_link(node, [&reporter_address, &address]).await?;
-                choose_end(Some([reporter, suspect][weaker_index]))
+                choose_end(Some([reporter, suspect][weaker_index])).await
             }
             FailureKind::NotServing | FailureKind::DiskHung | FailureKind::Flapping => Some(suspect),
+            // The voters' monitors test those.
+            FailureKind::Late => None,
         };
         Some(vec![failed?])
     }
@@ -115,7 +136,9 @@ impl Leader {
                 return Ok(());
             }
         }
-        if !is_answering_pings(node, &entry.address).await
+        let needs_prompt_answer = self.suspects.lock().needs_prompt_answer(instance);
+        if needs_prompt_answer && !is_answering_promptly(node, &entry.address).await
+            || !is_answering_pings(node, &entry.address).await
             || !is_serving_all_sizes(node, instance.server, &entry.address).await
         {
             return Ok(());

@@ -61,6 +61,8 @@ pub(crate) struct Leader {
     exclusion_lock: tokio::sync::Mutex<()>,
     /// Held from the checks of a change of a server's speed until its commit.
     speed_lock: tokio::sync::Mutex<()>,
+    /// Held from the check of the budget for late servers until the commit.
+    lateness_lock: tokio::sync::Mutex<()>,
     horizons: horizons::HorizonQueue,
     /// Signalled after a request that can create a pin with an earlier expiry time.
     pin_created: Notify,
@@ -96,6 +98,7 @@ impl Leader {
             suspects: Mutex::default(),
             exclusion_lock: tokio::sync::Mutex::default(),
             speed_lock: tokio::sync::Mutex::default(),
+            lateness_lock: tokio::sync::Mutex::default(),
             horizons: horizons::HorizonQueue::default(),
             pin_created: Notify::new(),
             pin_renewals: Mutex::new(abandoned_pins::PinRenewals::new(Instant::now())),
