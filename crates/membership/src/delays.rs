@@ -127,7 +127,16 @@ impl DelayTable {
     pub fn get_response_timeout(&self, now: Duration, server: Option<ServerId>) -> Duration {
         let peaks = &self.answer_delays;
         let unit_peak = peaks.iter().find(|(id, _)| server.is_none_or(|server| self.units.get_unit(server) == *id));
-        let answer_peak = unit_peak.or(peaks.get(SAMPLE_COUNT_MAX - 1)).map(|(_, peak)| *peak);
+        self.compute_timeout(now, unit_peak.map(|(_, peak)| *peak))
+    }
+
+    /// Returns the timeout of a server that is no later than the others.
+    pub fn get_common_timeout(&self, now: Duration) -> Duration {
+        self.compute_timeout(now, None)
+    }
+
+    fn compute_timeout(&self, now: Duration, unit_peak: Option<DecayingDelay>) -> Duration {
+        let answer_peak = unit_peak.or(self.answer_delays.get(SAMPLE_COUNT_MAX - 1).map(|(_, peak)| *peak));
         let answer_delay = get_peak(answer_peak, now).max(get_peak(self.own_delay, now));
         let timeout = RESPONSE_TIMEOUT_MIN + get_peak(self.scheduling_delay, now) * SCHEDULING_DELAY_FACTOR;
         timeout.max(answer_delay * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)

@@ -7,6 +7,8 @@ use std::time::Duration;
 use epochstore_protocol::{ServerId, ServerInstance};
 use serde::{Deserialize, Serialize};
 
+use crate::RESPONSE_TIMEOUT_MIN;
+
 /// Upper bound of the concurrent confirmations of each failure kind. Further reports are dropped, and come again. `Silent` has
 /// no bound, because many servers can be silent, and each of its confirmations takes seconds.
 const CONFIRMATION_COUNT_MAX: usize = 16;
@@ -158,11 +160,18 @@ impl SuspectTable {
             let stable_periods = now.saturating_sub(previous.readmission_time).div_duration_f64(STABLE_PERIOD);
             previous.readmission_delay.mul_f64(2.0 * 0.5_f64.powf(stable_periods.floor()))
         });
-        let delay_min = if failure_kind == FailureKind::Late { LATE_READMISSION_DELAY_MIN } else { READMISSION_DELAY_MIN };
+        let delay_min =
+            if failure_kind == FailureKind::Late { LATE_READMISSION_DELAY_MIN } else { READMISSION_DELAY_MIN };
         let readmission_delay = readmission_delay.clamp(delay_min, READMISSION_DELAY_MAX);
         let witnesses = self.list_link_peers(instance).into_iter().take(WITNESS_COUNT_MAX).collect();
         self.broken_links.retain(|ends, _| !ends.contains(&instance));
-        let exclusion = Exclusion { instance, failure_kind, readmission_delay, readmission_time: now + readmission_delay, witnesses };
+        let exclusion = Exclusion {
+            instance,
+            failure_kind,
+            readmission_delay,
+            readmission_time: now + readmission_delay,
+            witnesses,
+        };
         self.exclusions.insert(instance.server, exclusion);
     }
 
@@ -174,11 +183,13 @@ impl SuspectTable {
         }
     }
 
-    /// Returns whether the readmission of `instance` needs an answer within [`crate::RESPONSE_TIMEOUT_MIN`], however long
-    /// the timeouts are.
-    pub fn needs_prompt_answer(&self, instance: ServerInstance) -> bool {
-        let exclusion = self.exclusions.get(&instance.server);
-        exclusion.is_some_and(|exclusion| (exclusion.instance, exclusion.failure_kind) == (instance, FailureKind::Late))
+    /// Returns how soon `instance` must answer a ping to be readmitted. Its own late answers do not extend that time.
+    pub fn choose_readmission_timeout(&self, instance: ServerInstance, common_timeout: Duration) -> Duration {
+        match self.exclusions.get(&instance.server).filter(|exclusion| exclusion.instance == instance) {
+            // Other late units would extend the common timeout.
+            Some(Exclusion { failure_kind: FailureKind::Late, .. }) => RESPONSE_TIMEOUT_MIN,
+            _ => common_timeout,
+        }
     }
 
     /// Starts the period in which the readmission delay of `instance` decays.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use epochstore_membership::{DelaySamples, OutageMessage, Ping};
 use epochstore_protocol::{
-    ClockReading, Incarnation, MapVersion, PoolMap, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold,
-    encode, get_monotonic_time,
+    ClockReading, Incarnation, MapVersion, PoolMap, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode,
+    define_threshold, encode, get_monotonic_time,
 };
 use epochstore_transport::{confirm_address, resolve_host};
 use futures::FutureExt;

@@ -46,6 +46,10 @@ impl Delays {
         self.table.lock().get_response_timeout(self.get_time(), server)
     }
 
+    pub fn get_common_timeout(&self) -> Duration {
+        self.table.lock().get_common_timeout(self.get_time())
+    }
+
     pub fn is_pool_congested(&self) -> bool {
         self.table.lock().is_pool_congested(self.get_time())
     }

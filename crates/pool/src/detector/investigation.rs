@@ -28,7 +28,7 @@ const CONNECT_DELAY_MAX: Duration = Duration::from_secs(1);
 const SERVICE_ATTEMPT_COUNT: u32 = 4;
 /// The count of servers that both ends of a broken link are asked to ping.
 const LINK_PEER_COUNT: usize = 16;
-const PROMPT_PING_COUNT: u32 = 10;
+const PROMPTNESS_PING_COUNT: u32 = 10;
 
 /// Tests a server that has left a ping unanswered for `prior_unresponsive_time`, and sends the failure kind. It then still
 /// listens for a late answer.
@@ -139,12 +139,12 @@ pub(crate) async fn is_answering_pings(node: &Arc<Node>, address: &str) -> bool 
     is_ping_answered(node, |probe| probe.send_ping(address)).await
 }
 
-/// Returns whether a ping is answered within the shortest response timeout, which no delay extends.
-pub(crate) async fn is_answering_promptly(node: &Arc<Node>, address: &str) -> bool {
+/// Returns whether a ping is answered within `duration`, which no delay extends.
+pub(crate) async fn is_answering_within(node: &Arc<Node>, address: &str, duration: Duration) -> bool {
     let probe = Probe::new(node);
-    for _ in 0..PROMPT_PING_COUNT {
+    for _ in 0..PROMPTNESS_PING_COUNT {
         probe.send_ping(address);
-        if timeout(RESPONSE_TIMEOUT_MIN / PROMPT_PING_COUNT, probe.wait_for_acknowledgment()).await.is_ok() {
+        if timeout(duration / PROMPTNESS_PING_COUNT, probe.wait_for_acknowledgment()).await.is_ok() {
             return true;
         }
     }

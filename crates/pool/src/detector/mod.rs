@@ -20,7 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_membership::{
-    FailureKind, LatenessMonitor, OutageMonitor, PROBE_TIMEOUT, RANDOM_PROBE_TICK_COUNT, choose_probe_target, draw_probe_interval,
+    FailureKind, LatenessMonitor, OutageMonitor, PROBE_TIMEOUT, RANDOM_PROBE_TICK_COUNT, choose_probe_target,
+    draw_probe_interval,
 };
 use epochstore_protocol::{Incarnation, MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use futures::future::join_all;
@@ -32,7 +33,9 @@ use tokio::time::{Instant, sleep, timeout};
 use delays::Delays;
 pub(crate) use disk::measure_disk;
 use investigation::investigate_server;
-pub(crate) use investigation::{examine_link, is_answering_pings, is_answering_promptly, is_reachable_through, is_serving_requests};
+pub(crate) use investigation::{
+    examine_link, is_answering_pings, is_answering_within, is_reachable_through, is_serving_requests,
+};
 pub(crate) use large_packets::{PaddedPing, answer_padded_ping, is_dropping_large_packets, start_large_packet_check};
 pub(crate) use lateness::{monitor_lateness, record_round_acknowledgment};
 pub(crate) use outages::{handle_outage_message, monitor_outages};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::{FailureKind, choose_late_exclusions};
+use epochstore_membership::{FailureKind, RESPONSE_TIMEOUT_MIN, choose_late_exclusions};
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use futures::future::join_all;
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Leader;
 use crate::MembershipChange;
 use crate::detector::{
-    Report, confirm_failure, examine_link, is_answering_pings, is_answering_promptly, is_dropping_large_packets, is_reachable_through,
+    Report, confirm_failure, examine_link, is_answering_within, is_dropping_large_packets, is_reachable_through,
     is_serving_requests,
 };
 use crate::node::{Node, run_with_timeout};
@@ -91,8 +91,9 @@ impl Leader {
         }
         let choose_end = async |default_end| {
             // A late server's tests of healthy peers fail, as do theirs of it. That is no broken link of the prompt end.
+            let is_prompt = |address| is_answering_within(node, address, RESPONSE_TIMEOUT_MIN);
             let (is_reporter_prompt, is_suspect_prompt) =
-                tokio::join!(is_answering_promptly(node, &reporter_address), is_answering_promptly(node, &address));
+                tokio::join!(is_prompt(&reporter_address), is_prompt(&address));
             let ends = [reporter, suspect];
             let end = self.suspects.lock().choose_link_end(delays.get_time(), arrival_time, ends, default_end)?;
             Some(if is_reporter_prompt == is_suspect_prompt { end } else { ends[usize::from(is_reporter_prompt)] })
@@ -136,9 +137,9 @@ impl Leader {
                 return Ok(());
             }
         }
-        let needs_prompt_answer = self.suspects.lock().needs_prompt_answer(instance);
-        if needs_prompt_answer && !is_answering_promptly(node, &entry.address).await
-            || !is_answering_pings(node, &entry.address).await
+        let common_timeout = node.detector.delays.get_common_timeout();
+        let timeout = self.suspects.lock().choose_readmission_timeout(instance, common_timeout);
+        if !is_answering_within(node, &entry.address, timeout).await
             || !is_serving_all_sizes(node, instance.server, &entry.address).await
         {
             return Ok(());

@@ -6,7 +6,7 @@ use epochstore_membership::{CLOCK_START_DELAY, ClockRequests, ClockRounds};
 use epochstore_protocol::{CLOCK_ROUND_INTERVAL, ClockReading, LocalTime, PoolClock, PoolMap, ServerId};
 use rand::rngs::StdRng;
 
-use crate::pool::{LEADER, Message};
+use crate::pool::{FIRST_LEADER, Message};
 
 #[derive(Default)]
 pub struct Clock {
@@ -37,14 +37,15 @@ impl Clock {
     ) -> Vec<(ServerId, Message)> {
         let local_time = self.get_local_time(now);
         if self.is_sampling && (now >= self.deadline || self.rounds.is_round_complete()) {
-            self.rounds.finish_round(&mut self.pool_clock, local_time, id == LEADER);
+            self.rounds.finish_round(&mut self.pool_clock, local_time, id == FIRST_LEADER);
             let delay = if self.pool_clock.is_started() { CLOCK_ROUND_INTERVAL } else { CLOCK_START_DELAY };
             (self.is_sampling, self.deadline) = (false, now + delay);
         }
         if self.is_sampling || now < self.deadline {
             return Vec::new();
         }
-        let [own_address, leader_address] = [id, LEADER].map(|server| map.servers[server.0 as usize].address.clone());
+        let [own_address, leader_address] =
+            [id, FIRST_LEADER].map(|server| map.servers[server.0 as usize].address.clone());
         let ClockRequests { nonce, peers, timeout } =
             self.rounds.begin_round(&self.pool_clock, local_time, map, &own_address, [leader_address], rng);
         (self.is_sampling, self.deadline) = (true, now + timeout);

@@ -1,6 +1,7 @@
-//! Seeded runs of failure detection, readmission and the pool time under flapping links, packet loss and overload.
+//! Seeded runs of failure detection, readmission and the pool time under flapping links, late servers, packet loss and overload.
 
 mod clock;
+mod late;
 mod pool;
 mod writer;
 
@@ -174,7 +175,7 @@ fn overloaded_host_excludes_nobody_and_a_paused_observer_blames_nobody() {
         let label = format!("seed={seed}");
         let pauses = Pauses::from_seed(seed, |_| SECOND / 2);
         run_until(&mut Pool::from_seed(seed), 60 * SECOND, &pauses, 0..0, &label);
-        let observer = [pool::LEADER.0, SERVER.start][seed as usize % 2];
+        let observer = [pool::FIRST_LEADER.0, SERVER.start][seed as usize % 2];
         let pauses = Pauses::from_seed(seed, |server| if server == observer { 5 * SECOND } else { Duration::ZERO });
         let mut pool = Pool::from_seed(seed);
         run_until(&mut pool, 60 * SECOND, &pauses, observer..observer + 1, &label);
@@ -215,7 +216,7 @@ fn pool_time_starts_and_stays_right_with_two_wrong_clocks_and_a_flapping_rack() 
         let (mut pool, label) = (Pool::from_seed(seed), format!("seed={seed} {fault:?}"));
         pool.clocks.resize_with(SERVER_COUNT as usize, Clock::default);
         pool.clocks.iter_mut().for_each(|clock| clock.wall_origin = origin);
-        pool.clocks[pool::LEADER.0 as usize].wall_origin = [2 * origin, SECOND][seed as usize % 2];
+        pool.clocks[pool::FIRST_LEADER.0 as usize].wall_origin = [2 * origin, SECOND][seed as usize % 2];
         pool.clocks[SERVER.start as usize].wall_origin = 2 * origin;
         run_until(&mut pool, FAULT_TIMES.start, &fault, 0..0, &label);
         while pool.now < FAULT_TIMES.end {

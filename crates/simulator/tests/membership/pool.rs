@@ -1,7 +1,7 @@
 //! A pool of servers that run the `membership` crate, on a virtual clock and a lossy network.
 //!
-//! Investigations, confirmations, outage monitors, readmission delays and clock rounds are the product's. No host refuses
-//! connections, and the pool service is one server that does not fail.
+//! Investigations, confirmations, outage and lateness monitors, readmission delays and clock rounds are the product's. No
+//! host refuses connections. The pool service commits at once, and a voter that finds its leader failed or late succeeds it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use epochstore_membership::{
     ANSWER_DELAY_MAX, Confirmation, ConfirmationEvidence, DelaySamples, DelayTable, FailureKind, FailureUnits,
-    Investigation, OutageMessage, OutageMonitor, PROBE_INTERVAL, PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep,
-    RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX, SuspectTable, choose_probe_target, draw_probe_interval,
+    Investigation, LATENESS_ROUND_INTERVAL, LatenessMonitor, OutageMessage, OutageMonitor, PROBE_INTERVAL,
+    PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep, RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX, SuspectTable,
+    choose_late_exclusions, choose_probe_target, draw_probe_interval,
 };
 use epochstore_protocol::{
     ClockReading, DownCounts, Incarnation, MapVersion, PoolId, PoolMap, PoolParameters, ServerEntry, ServerId,
@@ -24,7 +25,10 @@ use crate::clock::Clock;
 pub const STEP: Duration = Duration::from_millis(5);
 pub const SERVER_COUNT: u32 = 24;
 pub const RACK_SIZE: u32 = 3;
-pub const LEADER: ServerId = ServerId(0);
+pub const FIRST_LEADER: ServerId = VOTERS[0];
+const VOTERS: [ServerId; 5] = [ServerId(0), ServerId(5), ServerId(13), ServerId(17), ServerId(21)];
+/// Stands for the lateness monitor in a ping.
+const MONITOR_TASK_ID: u64 = 0;
 const REPORT_COUNT_MAX: u32 = 8;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,6 +37,10 @@ pub trait Faults {
     fn is_lost(&self, now: Duration, sender: ServerId, receiver: ServerId, rng: &mut StdRng) -> bool;
     fn is_paused(&self, _now: Duration, _server: ServerId) -> bool {
         false
+    }
+    /// Returns the time that a packet takes in addition to one step.
+    fn get_delay(&self, _now: Duration, _sender: ServerId, _receiver: ServerId) -> Duration {
+        Duration::ZERO
     }
 }
 
@@ -57,6 +65,7 @@ pub enum Message {
         unresponsive_time: Duration,
     },
     FlappingReport,
+    LateReport(ServerId),
     ReadmissionRequest,
     ClockRequest {
         nonce: u64,
@@ -66,6 +75,9 @@ pub enum Message {
         reading: ClockReading,
     },
 }
+
+/// The sender, the receiver and the contents.
+type Packet = (ServerId, ServerId, DelaySamples, Message);
 
 /// One server's work on one suspect.
 struct Task {
@@ -96,6 +108,8 @@ struct Server {
     delays: DelayTable,
     outages: OutageMonitor,
     next_round_time: Option<Duration>,
+    lateness: LatenessMonitor,
+    next_lateness_time: Option<Duration>,
     next_probe_time: Duration,
     tasks: BTreeMap<u64, Task>,
     heartbeat_times: BTreeMap<ServerId, Duration>,
@@ -115,7 +129,11 @@ impl Server {
 pub struct Pool {
     pub now: Duration,
     pub map: PoolMap,
+    pub leader: ServerId,
     pub suspects: SuspectTable,
+    /// Every exclusion so far.
+    pub exclusions: Vec<(ServerId, FailureKind)>,
+    pub lateness_ping_count: usize,
     /// Off, it gives the figures for silence detection alone in `journal/flapping-links.md`.
     pub has_outage_monitors: bool,
     pub outage_message_count: u64,
@@ -124,16 +142,23 @@ pub struct Pool {
     last_task_id: u64,
     units: Arc<FailureUnits>,
     servers: Vec<Server>,
-    in_transit: Vec<(ServerId, ServerId, DelaySamples, Message)>,
+    /// Those of the current step.
+    sent_packets: Vec<Packet>,
+    /// By the time of arrival.
+    in_transit: BTreeMap<Duration, Vec<Packet>>,
     rng: StdRng,
 }
 
 impl Pool {
     pub fn from_seed(seed: u64) -> Self {
+        Self::new(seed, SERVER_COUNT)
+    }
+
+    pub fn new(seed: u64, server_count: u32) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut map =
-            PoolMap::new(PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: SERVER_COUNT });
-        map.servers.extend((0..SERVER_COUNT).map(|index| ServerEntry {
+            PoolMap::new(PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: server_count });
+        map.servers.extend((0..server_count).map(|index| ServerEntry {
             address: format!("server-{index}:1"),
             fault_domain: format!("rack-{}", index / RACK_SIZE),
             state: ServerState::Up,
@@ -150,25 +175,31 @@ impl Pool {
                 delays,
                 outages: OutageMonitor::default(),
                 next_round_time: None,
+                lateness: LatenessMonitor::default(),
+                next_lateness_time: None,
                 next_probe_time: PROBE_INTERVAL.mul_f64(rng.random()),
                 tasks: BTreeMap::new(),
                 heartbeat_times: BTreeMap::new(),
             }
         };
-        let servers = (0..SERVER_COUNT).map(create_server).collect();
-        let (units, suspects, in_transit) = (Arc::new(FailureUnits::new(&map)), SuspectTable::default(), Vec::new());
+        let servers = (0..server_count).map(create_server).collect();
+        let (units, suspects) = (Arc::new(FailureUnits::new(&map)), SuspectTable::default());
         let (now, has_outage_monitors, outage_message_count) = (Duration::ZERO, true, 0);
         Self {
             now,
             map,
+            leader: FIRST_LEADER,
             suspects,
+            exclusions: Vec::new(),
+            lateness_ping_count: 0,
             has_outage_monitors,
             outage_message_count,
             clocks: Vec::new(),
             last_task_id: 0,
             units,
             servers,
-            in_transit,
+            sent_packets: Vec::new(),
+            in_transit: BTreeMap::new(),
             rng,
         }
     }
@@ -177,10 +208,20 @@ impl Pool {
         !is_reachable(&self.map, server)
     }
 
+    pub fn count_measuring_voters(&self) -> usize {
+        self.servers.iter().filter(|server| server.next_lateness_time.is_some()).count()
+    }
+
     pub fn run_step(&mut self, faults: &impl Faults) {
         self.now += STEP;
-        for (sender, receiver, samples, message) in std::mem::take(&mut self.in_transit) {
+        for packet @ (sender, receiver, ..) in std::mem::take(&mut self.sent_packets) {
             if sender == receiver || !faults.is_lost(self.now, sender, receiver, &mut self.rng) {
+                let delay = faults.get_delay(self.now, sender, receiver);
+                self.in_transit.entry(self.now + delay).or_default().push(packet);
+            }
+        }
+        while let Some(entry) = self.in_transit.first_entry().filter(|entry| *entry.key() <= self.now) {
+            for (sender, receiver, samples, message) in entry.remove() {
                 self.servers[receiver.0 as usize].inbox.push_back((sender, samples, message));
             }
         }
@@ -189,14 +230,15 @@ impl Pool {
             if faults.is_paused(self.now, server.id) {
                 continue;
             }
-            if server.map.version < self.map.version && !faults.is_lost(self.now, LEADER, server.id, &mut self.rng) {
+            if server.map.version < self.map.version && !faults.is_lost(self.now, self.leader, server.id, &mut self.rng)
+            {
                 server.map = self.map.clone();
             }
             // Timers go first, which is the worse order for a server that resumes.
             self.run_timers(server);
             while let Some((sender, samples, message)) = server.inbox.pop_front() {
                 server.delays.merge_samples(self.now, samples);
-                self.handle_message(server, sender, message);
+                self.handle_message(server, sender, message, faults);
             }
         }
         self.servers = servers;
@@ -204,7 +246,7 @@ impl Pool {
 
     fn send_message(&mut self, server: &mut Server, receiver: ServerId, message: Message) {
         self.outage_message_count += u64::from(matches!(message, Message::Outage(_)));
-        self.in_transit.push((server.id, receiver, server.delays.list_samples(self.now), message));
+        self.sent_packets.push((server.id, receiver, server.delays.list_samples(self.now), message));
     }
 
     fn run_timers(&mut self, server: &mut Server) {
@@ -222,6 +264,9 @@ impl Pool {
                 self.send_message(server, peer, message);
             }
         }
+        if server.next_lateness_time.take_if(|time| *time <= self.now).is_some() {
+            self.run_lateness_round(server);
+        }
         if self.has_outage_monitors && server.next_round_time.take_if(|time| *time <= self.now).is_some() {
             let Some(output) = server.outages.poll_round(self.now, &server.map, &self.units, server.id, &mut self.rng)
             else {
@@ -233,8 +278,39 @@ impl Pool {
                 .into_iter()
                 .for_each(|(peer, message)| self.send_message(server, peer, Message::Outage(message)));
             if output.is_report_due {
-                self.send_message(server, LEADER, Message::FlappingReport);
+                self.send_message(server, self.leader, Message::FlappingReport);
             }
+        }
+    }
+
+    fn run_lateness_round(&mut self, server: &mut Server) {
+        let Some(output) = server.lateness.poll_round(&server.map, &self.units, server.id, &mut self.rng) else {
+            return;
+        };
+        server.next_lateness_time = Some(self.now + LATENESS_ROUND_INTERVAL);
+        self.lateness_ping_count += output.pings.len();
+        output.pings.into_iter().for_each(|ping| self.send_ping(server, MONITOR_TASK_ID, ping));
+        let servers = match server.id == self.leader {
+            true => choose_late_exclusions(&self.map, &self.units, &output.late_servers),
+            false => output.late_servers,
+        };
+        self.apply_verdict(server.id, &servers, FailureKind::Late);
+    }
+
+    /// The leader marks `failed_servers` down. Another voter succeeds the leader if that is among them.
+    fn apply_verdict(&mut self, voter: ServerId, failed_servers: &[ServerId], failure_kind: FailureKind) {
+        if voter == self.leader {
+            failed_servers.iter().for_each(|&failed| self.mark_down(failed, failure_kind));
+        } else if failed_servers.contains(&self.leader) {
+            (self.leader, self.suspects) = (voter, SuspectTable::default());
+        }
+    }
+
+    /// Sends `message` to the leader, or if that is `suspect`, to the other voters.
+    fn send_to_deciders(&mut self, server: &mut Server, suspect: ServerId, message: Message) {
+        let leader = self.leader;
+        for voter in VOTERS.into_iter().filter(|&voter| (voter == leader) != (suspect == leader)) {
+            self.send_message(server, voter, message);
         }
     }
 
@@ -263,7 +339,7 @@ impl Pool {
             }
         }
         if !is_reachable(&server.map, server.id) && server.outages.is_link_stable(self.now) {
-            self.send_message(server, LEADER, Message::ReadmissionRequest);
+            self.send_message(server, self.leader, Message::ReadmissionRequest);
         }
     }
 
@@ -292,12 +368,17 @@ impl Pool {
                 Some((TaskKind::LateProbe, PROBE_INTERVAL - PROBE_TIMEOUT))
             }
             TaskKind::LateProbe if !is_answered => {
-                self.send_message(server, LEADER, Message::Heartbeat);
+                self.send_to_deciders(server, server.id, Message::Heartbeat);
                 None
             }
             TaskKind::Investigation(mut investigation) => match investigation.poll_step(&mut context) {
                 ProbeStep::Wait(duration) => {
                     pings = context.pings;
+                    if investigation.take_late_report() {
+                        for voter in VOTERS.into_iter().filter(|&voter| voter != suspect) {
+                            self.send_message(server, voter, Message::LateReport(suspect));
+                        }
+                    }
                     Some((TaskKind::Investigation(investigation), duration))
                 }
                 ProbeStep::Done(finding) => {
@@ -314,7 +395,7 @@ impl Pool {
             }
             TaskKind::Report { remaining_count: remaining_count @ 1.. } if is_suspect_reachable => {
                 let unresponsive_time = server.delays.get_response_timeout(now, Some(suspect));
-                self.send_message(server, LEADER, Message::SilenceReport { suspect, unresponsive_time });
+                self.send_to_deciders(server, suspect, Message::SilenceReport { suspect, unresponsive_time });
                 Some((TaskKind::Report { remaining_count: remaining_count - 1 }, REPORT_INTERVAL))
             }
             TaskKind::Confirmation(mut confirmation) => {
@@ -328,7 +409,7 @@ impl Pool {
                 match step {
                     ProbeStep::Wait(duration) => Some((TaskKind::Confirmation(confirmation), duration)),
                     ProbeStep::Done(failed_servers) => {
-                        failed_servers.into_iter().for_each(|failed| self.mark_down(failed));
+                        self.apply_verdict(server.id, &failed_servers, FailureKind::Silent);
                         None
                     }
                 }
@@ -341,13 +422,16 @@ impl Pool {
         }
     }
 
-    fn handle_message(&mut self, server: &mut Server, sender: ServerId, message: Message) {
+    fn handle_message(&mut self, server: &mut Server, sender: ServerId, message: Message, faults: &impl Faults) {
         match message {
             Message::Ping { ping, .. } if ping.target != server.id => self.send_message(server, ping.target, message),
             Message::Ping { origin, task_id, ping: Ping { probe_index, .. } } => {
                 self.send_message(server, sender, Message::Acknowledgment { origin, task_id, probe_index });
             }
             Message::Acknowledgment { origin, .. } if origin != server.id => self.send_message(server, origin, message),
+            Message::Acknowledgment { task_id: MONITOR_TASK_ID, probe_index, .. } => {
+                server.lateness.record_acknowledgment(probe_index);
+            }
             Message::Acknowledgment { task_id, probe_index, .. } => {
                 let Some(Task { acknowledgment_counts: counts, .. }) = server.tasks.get_mut(&task_id) else { return };
                 counts.resize(counts.len().max(probe_index + 1), 0);
@@ -373,23 +457,32 @@ impl Pool {
             }
             Message::SilenceReport { suspect, unresponsive_time } => {
                 let (units, report) = (self.units.clone(), (suspect, FailureKind::Silent));
-                if suspect != LEADER
+                if (server.id == self.leader) != (suspect == self.leader)
                     && !self.is_down(sender)
                     && !self.is_down(suspect)
                     && server.iter_confirmed_suspects().all(|other| units.get_unit(other) != units.get_unit(suspect))
                 {
                     let confirmation =
-                        Confirmation::new(&self.map, units, LEADER, report, unresponsive_time, &mut self.rng);
+                        Confirmation::new(&self.map, units, server.id, report, unresponsive_time, &mut self.rng);
                     self.add_task(server, suspect, TaskKind::Confirmation(confirmation), Duration::ZERO);
                 }
             }
             Message::FlappingReport => {
                 self.suspects.record_flapping(self.now, sender);
-                self.mark_down(sender);
+                self.mark_down(sender, FailureKind::Flapping);
+            }
+            Message::LateReport(suspect) => {
+                server.lateness.record_report(&server.map, &self.units, suspect);
+                server.next_lateness_time.get_or_insert(self.now);
             }
             Message::ReadmissionRequest => {
                 let instance = self.map.get_instance(sender).unwrap();
-                if self.is_down(sender) && self.suspects.get_witnesses(self.now, instance).is_some() {
+                let round_trip =
+                    faults.get_delay(self.now, server.id, sender) + faults.get_delay(self.now, sender, server.id);
+                let round_trip_max =
+                    self.suspects.choose_readmission_timeout(instance, server.delays.get_common_timeout(self.now));
+                let is_due = self.is_down(sender) && self.suspects.get_witnesses(self.now, instance).is_some();
+                if is_due && round_trip < round_trip_max {
                     self.suspects.record_readmission(self.now, instance);
                     self.set_state(sender, ServerState::Up);
                 }
@@ -397,9 +490,10 @@ impl Pool {
         }
     }
 
-    fn mark_down(&mut self, server: ServerId) {
+    fn mark_down(&mut self, server: ServerId, failure_kind: FailureKind) {
         if !self.is_down(server) && DownCounts::new(&self.map, &[server]).is_within_limit() {
-            self.suspects.record_exclusion(self.now, self.map.get_instance(server).unwrap());
+            self.suspects.record_exclusion(self.now, self.map.get_instance(server).unwrap(), failure_kind);
+            self.exclusions.push((server, failure_kind));
             self.set_state(server, ServerState::Down);
         }
     }

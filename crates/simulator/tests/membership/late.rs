@@ -1,0 +1,148 @@
+//! Servers and racks whose packets wait in a long queue. With `--no-capture`, the tests print the figures of
+//! `journal/late-servers.md`.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use epochstore_membership::FailureKind;
+use epochstore_protocol::ServerId;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::pool::{Faults, Pool, RACK_SIZE, SERVER_COUNT, STEP};
+use crate::{FAULT_TIMES, RACK, SECOND, SERVER};
+
+const DELAY_MILLISECONDS: [u64; 6] = [500, 900, 1300, 2000, 4000, 10_000];
+const LEADER_RACK: Range<u32> = 0..RACK_SIZE;
+/// A gradual delay grows by one second in this many.
+const GROWTH_DIVISOR: u32 = 5;
+
+/// What each of `groups` sends to other servers passes a queue.
+#[derive(Clone, Debug)]
+struct Queues {
+    groups: Vec<Range<u32>>,
+    delay: Duration,
+    is_gradual: bool,
+    loss_probability: f64,
+    /// Every packet of the pool takes up to this long, by a period of its sender.
+    background_delay_max: Duration,
+}
+
+impl Queues {
+    fn new(groups: &[Range<u32>], delay: Duration, is_gradual: bool) -> Self {
+        Self { groups: groups.into(), delay, is_gradual, loss_probability: 0.0, background_delay_max: Duration::ZERO }
+    }
+
+    fn is_queued(&self, now: Duration, sender: ServerId, receiver: ServerId) -> bool {
+        FAULT_TIMES.contains(&now) && self.groups.iter().any(|it| it.contains(&sender.0) && !it.contains(&receiver.0))
+    }
+
+    fn iter_late_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.groups.iter().cloned().flatten().map(ServerId)
+    }
+
+    fn grow_delay(&self, now: Duration, delay: Duration) -> Duration {
+        if self.is_gradual { delay.min(now.saturating_sub(FAULT_TIMES.start) / GROWTH_DIVISOR) } else { delay }
+    }
+}
+
+impl Faults for Queues {
+    fn is_lost(&self, now: Duration, sender: ServerId, receiver: ServerId, rng: &mut StdRng) -> bool {
+        self.is_queued(now, sender, receiver) && rng.random_bool(self.loss_probability)
+    }
+
+    fn get_delay(&self, now: Duration, sender: ServerId, receiver: ServerId) -> Duration {
+        // A queue does not shrink faster than the time passes.
+        let phase = (now.as_secs_f64() / f64::from(3 + sender.0 % 5) + f64::from(sender.0)).sin().abs();
+        let background_delay = self.background_delay_max.mul_f64(phase) * u32::from(sender != receiver);
+        let queue_delay = self.delay * u32::from(self.is_queued(now, sender, receiver));
+        self.grow_delay(now, background_delay) + self.grow_delay(now, queue_delay)
+    }
+}
+
+/// Runs until `end_time`, and requires that no other server is ever down. Returns for how long a late server was in the pool.
+fn run_late_servers(pool: &mut Pool, end_time: Duration, queues: &Queues, label: &str) -> Duration {
+    let mut member_duration = Duration::ZERO;
+    while pool.now < end_time {
+        pool.run_step(queues);
+        let is_member = queues.iter_late_servers().any(|server| !pool.is_down(server));
+        member_duration += STEP * u32::from(is_member && FAULT_TIMES.contains(&pool.now));
+    }
+    for &(server, failure_kind) in &pool.exclusions {
+        assert!(queues.iter_late_servers().any(|late| late == server), "server={server} {failure_kind:?} {label}");
+    }
+    member_duration
+}
+
+fn check_sweep(groups: &[Range<u32>]) {
+    let delays = DELAY_MILLISECONDS.map(Duration::from_millis).into_iter();
+    for (seed, (delay, is_gradual)) in (0..).zip(delays.flat_map(|delay| [(delay, false), (delay, true)])) {
+        let loss_probability = [0.0, 0.0, 0.1][seed as usize % 3];
+        let queues = Queues { loss_probability, ..Queues::new(groups, delay, is_gradual) };
+        let (mut pool, label) = (Pool::from_seed(seed), format!("seed={seed} {queues:?}"));
+        let member_duration = run_late_servers(&mut pool, FAULT_TIMES.end, &queues, &label);
+        println!("{member_duration:?} {:?} {label}", pool.exclusions.iter().map(|it| it.1).collect::<Vec<_>>());
+        if delay > SECOND {
+            let growth_duration = SECOND * GROWTH_DIVISOR * u32::from(is_gradual);
+            assert!(member_duration <= growth_duration + 8 * SECOND, "member_duration={member_duration:?} {label}");
+            assert!(queues.iter_late_servers().all(|server| server != pool.leader), "{label}");
+        }
+        run_late_servers(&mut pool, FAULT_TIMES.end + 17 * SECOND, &queues, &label);
+        assert!(queues.iter_late_servers().all(|server| !pool.is_down(server)), "not readmitted; {label}");
+        assert_eq!(pool.count_measuring_voters(), 0, "{label}");
+    }
+}
+
+#[test]
+fn late_server_is_excluded_and_returns_afterwards() {
+    [SERVER, 0..1].into_iter().for_each(|server| check_sweep(&[server]));
+}
+
+#[test]
+fn late_rack_is_excluded_and_returns_afterwards() {
+    [RACK, LEADER_RACK].into_iter().for_each(|rack| check_sweep(&[rack]));
+}
+
+#[test]
+fn two_late_racks_are_excluded_and_return_afterwards() {
+    check_sweep(&[RACK, LEADER_RACK]);
+}
+
+#[test]
+fn five_late_racks_of_forty_are_excluded_from_a_congested_pool() {
+    let racks = [0, 4, 11, 12, 30].map(|rack| rack * RACK_SIZE..(rack + 1) * RACK_SIZE);
+    for (seed, background_milliseconds) in (0..).zip([0, 150, 400]) {
+        let background_delay_max = Duration::from_millis(background_milliseconds);
+        let queues = Queues { loss_probability: 0.1, background_delay_max, ..Queues::new(&racks, 8 * SECOND, true) };
+        let (mut pool, label) = (Pool::new(seed, 40 * RACK_SIZE), format!("seed={seed} {queues:?}"));
+        let member_duration = run_late_servers(&mut pool, 35 * SECOND, &queues, &label);
+        println!("{member_duration:?} {label}");
+        let duration_max = 13 * SECOND + 8 * GROWTH_DIVISOR * background_delay_max;
+        assert!(member_duration <= duration_max, "member_duration={member_duration:?} {label}");
+    }
+}
+
+#[test]
+fn lateness_excludes_no_more_units_than_may_fail() {
+    for seed in 0..4 {
+        let queues = Queues::new(&[1..2, 7..8, 10..11, 19..20], 3 * SECOND, true);
+        let mut pool = Pool::from_seed(seed);
+        run_late_servers(&mut pool, FAULT_TIMES.end, &queues, &format!("seed={seed}"));
+        let failure_kinds = Vec::from_iter(pool.exclusions.iter().map(|(_, failure_kind)| *failure_kind));
+        assert_eq!(failure_kinds, [FailureKind::Late; 2], "seed={seed}");
+    }
+}
+
+#[test]
+fn nobody_is_excluded_if_everybody_is_late_and_the_pings_are_bounded() {
+    let servers = Vec::from_iter((0..SERVER_COUNT).map(|server| server..server + 1));
+    let delays = DELAY_MILLISECONDS.map(Duration::from_millis).into_iter();
+    for (seed, (delay, is_gradual)) in (0..).zip(delays.flat_map(|delay| [(delay, false), (delay, true)])) {
+        // Each direction has half of the round trip.
+        let queues = Queues { background_delay_max: delay / 4, ..Queues::new(&servers, delay / 2, is_gradual) };
+        let (mut pool, label) = (Pool::from_seed(seed), format!("seed={seed} delay={delay:?} is_gradual={is_gradual}"));
+        run_late_servers(&mut pool, FAULT_TIMES.end, &queues, &label);
+        assert_eq!(pool.exclusions, [], "{label}");
+        assert!(pool.lateness_ping_count < 60 * 1000, "ping_count={} {label}", pool.lateness_ping_count);
+    }
+}
