@@ -75,7 +75,9 @@ def limit_ports(mbit_rates: Mapping[int, int]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def delay_servers(servers: ServerProcesses, indexes: Sequence[int], delay_seconds: float) -> Iterator[None]:
+def delay_servers(
+    servers: ServerProcesses, indexes: Sequence[int], delay_seconds: float, growth: float = DELAY_GROWTH
+) -> Iterator[None]:
     """During the block, the servers send through one queue that other traffic fills. It then also drops packets.
 
     Unlike netem, this needs no further kernel module. The servers must have group ids.
@@ -91,7 +93,7 @@ def delay_servers(servers: ServerProcesses, indexes: Sequence[int], delay_second
             start_time, sent_bytes = time.monotonic(), 0
             while not is_finished.wait(0.01):
                 seconds = time.monotonic() - start_time
-                while sent_bytes < (seconds + min(delay_seconds, seconds * DELAY_GROWTH)) * DELAYED_BYTES_PER_SECOND:
+                while sent_bytes < (seconds + min(delay_seconds, seconds * growth)) * DELAYED_BYTES_PER_SECOND:
                     sent_bytes += sender.sendto(bytes(1000), sender.getsockname())
 
     root_command = f"qdisc add dev {SENDING_DEVICE} root handle 1: htb direct_qlen 100000"

@@ -12,7 +12,7 @@ import time
 
 from harness.namespaces import enter_network_namespace
 from harness.packet_filters import mark_connections
-from rack_support import RackPool
+from rack_support import GroupedRackPool
 from support import (
     MIB,
     assert_equal,
@@ -30,10 +30,6 @@ SWEEP_SECONDS = [0.1, 0.4, 2, 10]
 LOAD_SECONDS_MIN = 8
 CYCLE_COUNT_MIN = 3
 STATE_TIMEOUT_SECONDS = 90
-
-
-class GroupedRackPool(RackPool):
-    has_group_ids = True
 
 
 def list_patterns():

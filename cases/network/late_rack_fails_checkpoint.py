@@ -10,7 +10,7 @@ import time
 
 from harness.loopback_links import delay_servers
 from harness.namespaces import enter_network_namespace
-from rack_support import RackPool
+from rack_support import GroupedRackPool, list_excluded_servers
 from support import MIB, assert_equal, assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 RACK_COUNT = 9
@@ -18,15 +18,6 @@ RACK_SIZE = 2
 DELAY_SECONDS = 4
 CHECKPOINT_SECONDS_MAX = 15
 EXCLUSION_SECONDS_MAX = 50
-
-
-class GroupedRackPool(RackPool):
-    has_group_ids = True
-
-
-def list_excluded_servers(servers):
-    lines = [line for index in servers.processes for line in servers.read_log(index).splitlines()]
-    return {int(line.split(" server=")[1].split()[0]) for line in lines if "marking a server down" in line}
 
 
 def time_checkpoint(run, step):

@@ -17,6 +17,7 @@ const PING_COUNT_PER_RELAY_ROUND: usize = 3;
 /// With fewer answers from the relays themselves, it is this server that is cut off, and it reports nobody. With fewer
 /// answers through them, the suspect may be slow instead of `Unreachable`.
 const RELAY_ANSWER_COUNT_MIN: u32 = 4;
+const LATE_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// The probes of the suspect through the relays, and of the relays themselves.
 const INDIRECT_PROBE_INDEX: usize = 1;
 const CONTROL_PROBE_INDEX: usize = 2;
@@ -35,6 +36,8 @@ pub struct Investigation {
     /// When indirect answers extended the investigation, by `timer`.
     extension_start: Option<Duration>,
     is_late_report_due: bool,
+    /// The unresponsive time at which the next such report is due.
+    late_report_time: Duration,
 }
 
 impl Investigation {
@@ -60,10 +63,11 @@ impl Investigation {
             late_server: suspect,
             extension_start: None,
             is_late_report_due: false,
+            late_report_time: LATE_ROUND_TRIP_MIN,
         }
     }
 
-    /// Returns whether to report the suspect as `Late` now. The investigation continues, because its timeout is longer.
+    /// Returns whether to report the suspect as `Late` now. Call it after each step.
     pub fn take_late_report(&mut self) -> bool {
         std::mem::take(&mut self.is_late_report_due)
     }
@@ -75,8 +79,12 @@ impl Investigation {
         let [indirect_count, control_count] =
             [INDIRECT_PROBE_INDEX, CONTROL_PROBE_INDEX].map(|index| context.get_acknowledgment_count(index));
         self.late_server = if 2 * control_count < self.control_ping_count { self.own_server } else { suspect };
+        let unresponsive_time = self.prior_unresponsive_time + elapsed;
+        if unresponsive_time >= self.late_report_time && self.late_server == suspect && control_count > 0 {
+            (self.is_late_report_due, self.late_report_time) = (true, unresponsive_time + LATE_REPORT_INTERVAL);
+        }
         if context.get_acknowledgment_count(SUSPECT_PROBE_INDEX) > 0 {
-            self.record_delay(context.now, context.delays, self.prior_unresponsive_time + elapsed);
+            self.record_delay(context.now, context.delays, unresponsive_time);
             return ProbeStep::Done(None);
         }
         let timeout = context.delays.get_response_timeout(context.now, Some(suspect));
@@ -95,9 +103,6 @@ impl Investigation {
         if let Some(round_index) = self.timer.take_due_round(context, suspect) {
             context.send_ping(SUSPECT_PROBE_INDEX, suspect, None);
             if (round_index + 1).is_multiple_of(PING_COUNT_PER_RELAY_ROUND) {
-                self.is_late_report_due = self.prior_unresponsive_time + elapsed >= LATE_ROUND_TRIP_MIN
-                    && self.late_server == suspect
-                    && control_count > 0;
                 for &relay in &self.relays {
                     context.send_ping(INDIRECT_PROBE_INDEX, suspect, Some(relay));
                     context.send_ping(CONTROL_PROBE_INDEX, relay, None);

@@ -43,6 +43,7 @@ pub struct LatenessOutput {
     pub late_servers: Vec<ServerId>,
 }
 
+#[derive(Default)]
 struct Suspect {
     /// The last round before its first ping.
     start_round: usize,
@@ -66,14 +67,11 @@ impl LatenessMonitor {
     /// owner then calls [`Self::poll_round`], unless it is due to.
     pub fn record_report(&mut self, map: &PoolMap, units: &FailureUnits, suspect: ServerId) {
         let round = self.round;
-        if let Some(known) = self.suspects.get_mut(&suspect) {
-            known.report_round = round;
-            return;
-        }
-        let free_count = SUSPECT_COUNT_MAX - self.suspects.len();
-        for server in [suspect].into_iter().chain(units.list_siblings(map, suspect)).take(free_count) {
-            let new = Suspect { start_round: round, report_round: round, answered_round: None, late_round_count: 0 };
-            self.suspects.entry(server).or_insert(new);
+        for server in [suspect].into_iter().chain(units.list_siblings(map, suspect)) {
+            if self.suspects.len() < SUSPECT_COUNT_MAX || self.suspects.contains_key(&server) {
+                let new = Suspect { start_round: round, ..Suspect::default() };
+                self.suspects.entry(server).or_insert(new).report_round = round;
+            }
         }
     }
 

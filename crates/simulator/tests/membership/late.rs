@@ -84,7 +84,8 @@ fn check_sweep(groups: &[Range<u32>]) {
         println!("{member_duration:?} {:?} {label}", pool.exclusions.iter().map(|it| it.1).collect::<Vec<_>>());
         if delay > SECOND {
             let growth_duration = SECOND * GROWTH_DIVISOR * u32::from(is_gradual);
-            assert!(member_duration <= growth_duration + 8 * SECOND, "member_duration={member_duration:?} {label}");
+            let duration_max = growth_duration + 5 * SECOND * groups.len() as u32;
+            assert!(member_duration <= duration_max, "member_duration={member_duration:?} {label}");
             assert!(queues.iter_late_servers().all(|server| server != pool.leader), "{label}");
         }
         run_late_servers(&mut pool, FAULT_TIMES.end + 17 * SECOND, &queues, &label);
@@ -117,7 +118,7 @@ fn five_late_racks_of_forty_are_excluded_from_a_congested_pool() {
         let (mut pool, label) = (Pool::new(seed, 40 * RACK_SIZE), format!("seed={seed} {queues:?}"));
         let member_duration = run_late_servers(&mut pool, 35 * SECOND, &queues, &label);
         println!("{member_duration:?} {label}");
-        let duration_max = 13 * SECOND + 8 * GROWTH_DIVISOR * background_delay_max;
+        let duration_max = 10 * SECOND + 8 * GROWTH_DIVISOR * background_delay_max;
         assert!(member_duration <= duration_max, "member_duration={member_duration:?} {label}");
     }
 }

@@ -371,24 +371,25 @@ impl Pool {
                 self.send_to_deciders(server, server.id, Message::Heartbeat);
                 None
             }
-            TaskKind::Investigation(mut investigation) => match investigation.poll_step(&mut context) {
-                ProbeStep::Wait(duration) => {
-                    pings = context.pings;
-                    if investigation.take_late_report() {
-                        for voter in VOTERS.into_iter().filter(|&voter| voter != suspect) {
-                            self.send_message(server, voter, Message::LateReport(suspect));
+            TaskKind::Investigation(mut investigation) => {
+                let step = investigation.poll_step(&mut context);
+                pings = context.pings;
+                if investigation.take_late_report() {
+                    for voter in VOTERS.into_iter().filter(|&voter| voter != suspect) {
+                        self.send_message(server, voter, Message::LateReport(suspect));
+                    }
+                }
+                match step {
+                    ProbeStep::Wait(duration) => Some((TaskKind::Investigation(investigation), duration)),
+                    ProbeStep::Done(finding) => {
+                        if finding == Some(FailureKind::Silent) {
+                            let report = TaskKind::Report { remaining_count: REPORT_COUNT_MAX };
+                            self.add_task(server, suspect, report, Duration::ZERO);
                         }
+                        (!is_answered).then_some((TaskKind::LateAnswer(investigation), ANSWER_DELAY_MAX))
                     }
-                    Some((TaskKind::Investigation(investigation), duration))
                 }
-                ProbeStep::Done(finding) => {
-                    if finding == Some(FailureKind::Silent) {
-                        let report = TaskKind::Report { remaining_count: REPORT_COUNT_MAX };
-                        self.add_task(server, suspect, report, Duration::ZERO);
-                    }
-                    (!is_answered).then_some((TaskKind::LateAnswer(investigation), ANSWER_DELAY_MAX))
-                }
-            },
+            }
             TaskKind::LateAnswer(investigation) if is_answered && is_suspect_reachable => {
                 investigation.record_late_answer(now, &mut server.delays);
                 None
