@@ -91,6 +91,7 @@ current ones.
 - [pool-service](pool-service.md): Raft, voter replacement, and voters with old disks.
 - [pool-leader-load](pool-leader-load.md): merging lookups along a tree, so that the leader does not hear from every server.
 - [partition-resumption](partition-resumption.md): where the time went after a partition, and a client that kept an old map.
+- [late-servers](late-servers.md): the voters measure servers that answer seconds late, against witnesses.
 - [flapping-links](flapping-links.md): a server measures its own outages; a fault domain counts as one; substitution by writers.
 - [membership-state-machines](membership-state-machines.md): investigations and clock rounds that the simulator runs.
 - [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.

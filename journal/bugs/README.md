@@ -164,7 +164,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [client-mtu-fault-to-two-servers](network/client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
 - [client-mtu-fault](network/client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
 - [congested-host](network/congested-host.md): Hundreds of writers behind one slow link timed out.
-- [late-rack](network/late-rack.md): A rack whose packets are seconds late fails a checkpoint. Open.
+- [late-rack](network/late-rack.md): A rack whose packets are seconds late failed a checkpoint.
 - [extended-timeouts](network/extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [late-answer-hidden](network/late-answer-hidden.md): A later request hid a late answer.
 - [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.

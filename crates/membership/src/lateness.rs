@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochstore_protocol::{PARITY_FRAGMENT_COUNT, PoolMap, ServerId, ServerState};
+use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, ServerId, ServerState};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -163,7 +163,7 @@ pub fn choose_late_exclusions(map: &PoolMap, units: &FailureUnits, late_servers:
     let is_reachable = |server| map.get_server(server).is_some_and(|entry| entry.is_reachable());
     let iter_servers = || map.iter_servers().map(|(server, _)| server);
     let unit_count = units.count_units(iter_servers().filter(|&server| is_reachable(server) || is_down(server)));
-    let down_count_max = PARITY_FRAGMENT_COUNT.max(unit_count / DOWN_UNIT_FRACTION_DIVISOR);
+    let down_count_max = PARITY_COUNT_MIN.max(unit_count / DOWN_UNIT_FRACTION_DIVISOR);
     let mut down_units = BTreeSet::from_iter(iter_servers().filter(|&id| is_down(id)).map(|id| units.get_unit(id)));
     let is_allowed = |&server: &ServerId| {
         let unit = units.get_unit(server);

@@ -1,6 +1,6 @@
-# A rack whose packets are seconds late fails a checkpoint
+# A rack whose packets are seconds late failed a checkpoint
 
-Open. The case is `late_rack_fails_checkpoint`.
+Fixed by [a verdict of the voters](../../late-servers.md). The cases are `late_rack_fails_checkpoint` and `late_replicas_block_groups`.
 
 ## Symptom
 
@@ -9,12 +9,17 @@ their pings took 4 to 11 s. No server was marked down, and a leader of the pool 
 
 The case has 18 servers in nine racks, and one rack's uplink queue fills to 4 s within 20 s. With the leader in that rack, five of five runs
 failed: a checkpoint of 4 MiB took 40, 42 and 108 s, and two ended with `OutcomeUnknown`, one of them with the large run's "the pool service did
-not answer within 9s". With another rack, one run took 25 s. The large run's error "waiting for servers to store its index" was not reproduced.
+not answer within 9s". With another rack, one run took 25 s.
+
+The large run's other error, "waiting for servers to store its index", appears once the rack's TCP also loses 60% of its packets, while its pings still arrive late.
 
 ## Cause
 
 Each late answer extends the rack's timeouts, and any answer refutes a report of silence. The [outage monitor](../../flapping-links.md) counts only lost probes.
 So nothing excludes a server that always answers late, while every commit waits for it. A *sudden* delay of 4 s counts as silence, and costs 2 to 3 s.
+
+A log record needs all four replicas, and only the map chooses them. After 10 s without a message from a backup, a group's leader starts a new
+configuration with the same four, and waits for each to store it. That wait is the second error. It has no cause of its own.
 
 The rack is excluded in the end only by accident: its servers' service checks of healthy peers fail, and the leader blames the end with more broken links.
 If both ends have one, it blames the accused. In one run a healthy server was marked down that way, by code that the attempt below had not changed.
@@ -28,5 +33,3 @@ In the membership simulation this excluded racks with delays of 2 to 10 s within
 In two runs on real processes no call failed, but the slowest checkpoints still took 27 to 42 s: most self-reports arrived over 30 s after the fault began.
 The namespace counted 23,000 to 25,000 datagrams that were dropped for a full send buffer. Queued datagrams are charged to their socket, and a late server investigates all its
 peers at once. So its probes and its report were probably among those dropped.
-
-Not tried: a server whose link is late stops investigating its peers, or sends its link's probes and reports from a socket of their own.
