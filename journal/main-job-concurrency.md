@@ -22,3 +22,8 @@ is late, but not silent, costs more than a dead one. `late_rack_fails_checkpoint
 
 **Wrong guess.** I suspected a regression, until 0.5.0 failed on the same machines. One failure of each does not show that they are equal.
 A job that ends with the MPI helper's commit needs no ticket, but the benchmark flushes explicitly.
+
+## With the verdict on late servers
+
+**Question.** Does the same job complete now that late servers are excluded? One host reproduces a late rack, but not machines that become late under the job's own
+congestion, nor whether that congestion causes false verdicts. The size is the same, for the same reasons.

@@ -16,3 +16,8 @@ with any `fsync`, so a preloaded library records each directory at its own, and 
 They found no bug. Each takes 25 to 50 s on a loaded host.
 
 **Not covered.** Deletions, and renames that replace a file, always persist. Power is not lost during a start or an upgrade.
+
+## Separate machines
+
+**Question.** Does a pool whose log has several writes in flight keep every acknowledged write when machines lose their page cache under load?
+On one host all servers share a kernel, and the loss is the test's own model. 20 machines with one core each are the smallest pool that keeps 16+2 after two failures.
