@@ -3,10 +3,18 @@
 from __future__ import annotations
 
 import argparse
+import re
 import sys
 from collections.abc import Sequence
 
 import epochstore
+
+
+def parse_part(text: str) -> tuple[int, int]:
+    """Return the index and the count of `INDEX/COUNT`."""
+    if not (match := re.fullmatch("([0-9]+)/([0-9]+)", text)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not INDEX/COUNT, such as 0/8")
+    return int(match[1]), int(match[2])
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -27,6 +35,13 @@ def build_parser() -> argparse.ArgumentParser:
     selector.add_argument("--step", type=int, help="the checkpoint's step (default: the latest checkpoint)")
     selector.add_argument("--id", type=int, help="the checkpoint's id")
     exporter.add_argument("--overwrite", action="store_true", help="replace an existing file")
+    exporter.add_argument(
+        "--variables", nargs="+", action="extend", metavar="NAME", help="the variables to write (default: all)"
+    )
+    exporter.add_argument("--cdf5", action="store_true", help="write the CDF-5 format, whose export can resume")
+    exporter.add_argument(
+        "--part", type=parse_part, metavar="I/N", help="write share I of N of a CDF-5 file; needs --step or --id"
+    )
 
     for command in (importer, exporter):
         command.add_argument("--workers", type=int, help="blocks copied in parallel (default: one per core, up to 8)")
@@ -35,11 +50,27 @@ def build_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def run_export(pool: epochstore.Pool, arguments: argparse.Namespace) -> None:
+    """Run `export-netcdf`."""
+    from epochstore.netcdf import export_cdf5, export_netcdf
+
+    if arguments.part and arguments.step is None and arguments.id is None:
+        raise epochstore.InvalidArgumentError("--part needs --step or --id, because the latest checkpoint can change")
+    options = {"variables": arguments.variables, "overwrite": arguments.overwrite, "worker_count": arguments.workers}
+    with pool.container(arguments.container).open_checkpoint(arguments.step, id=arguments.id) as checkpoint:
+        if not (arguments.cdf5 or arguments.part):
+            export_netcdf(checkpoint, arguments.file, **options)
+        elif (state := export_cdf5(checkpoint, arguments.file, part=arguments.part, **options)).is_complete:
+            print(f"{arguments.file} is complete")
+        else:
+            print(f"other parts have yet to write {state.missing_segment_count} of {state.segment_count} segments")
+
+
 def main(argv: Sequence[str] | None = None) -> int:
     """Run a command, and return the exit status."""
     arguments = build_parser().parse_args(argv)
     try:
-        from epochstore.netcdf import export_netcdf, import_netcdf
+        from epochstore.netcdf import import_netcdf
 
         pool = epochstore.connect(getattr(arguments, "pool", None))
         if arguments.command == "import-netcdf":
@@ -49,8 +80,7 @@ def main(argv: Sequence[str] | None = None) -> int:
             )
             print(info.id)
         else:
-            with pool.container(arguments.container).open_checkpoint(arguments.step, id=arguments.id) as checkpoint:
-                export_netcdf(checkpoint, arguments.file, overwrite=arguments.overwrite, worker_count=arguments.workers)
+            run_export(pool, arguments)
     except ModuleNotFoundError as error:
         print(f"error: {error}; install the package with its extra `netcdf`", file=sys.stderr)
         return 1

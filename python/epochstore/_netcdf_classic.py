@@ -20,7 +20,7 @@ from epochstore.errors import InvalidArgumentError
 DATA_MODELS = {b"CDF\x01": "NETCDF3_CLASSIC", b"CDF\x02": "NETCDF3_64BIT_OFFSET", b"CDF\x05": "NETCDF3_64BIT_DATA"}
 """By the file's first four bytes."""
 
-_DIMENSION_TAG, _VARIABLE_TAG, _ATTRIBUTE_TAG = 10, 11, 12
+DIMENSION_TAG, VARIABLE_TAG, ATTRIBUTE_TAG = 10, 11, 12
 
 
 class _HeaderParser:
@@ -31,7 +31,7 @@ class _HeaderParser:
         self.offset_bytes = 4 if contents[3] == 1 else 8
 
     def read_bytes(self, byte_count: int) -> bytes:
-        start, self.offset = self.offset, self.offset + _add_padding(byte_count)
+        start, self.offset = self.offset, self.offset + add_padding(byte_count)
         if self.offset > len(self._contents):
             raise InvalidArgumentError(f"the file is truncated inside its header, at {len(self._contents)} bytes")
         return self._contents[start : start + byte_count]
@@ -63,14 +63,14 @@ class _HeaderParser:
 
     def read_attributes(self) -> dict[str, RawAttribute]:
         attributes: dict[str, RawAttribute] = {}
-        for _ in range(self.read_list_length(_ATTRIBUTE_TAG)):
+        for _ in range(self.read_list_length(ATTRIBUTE_TAG)):
             name, dtype = self.read_name(attributes), self.read_type()
             data = self.read_bytes(self.read_count() * dtype.itemsize)
             attributes[name] = data if dtype.kind == "S" else np.frombuffer(data, dtype.newbyteorder(">")).astype(dtype)
         return attributes
 
 
-def _add_padding(byte_count: int) -> int:
+def add_padding(byte_count: int) -> int:
     return byte_count + -byte_count % 4
 
 
@@ -80,7 +80,7 @@ def open_classic_file(path: str) -> Tree:
         contents = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
     parser, root = _HeaderParser(contents), Group()
     record_count = parser.read_count()
-    for _ in range(parser.read_list_length(_DIMENSION_TAG)):
+    for _ in range(parser.read_list_length(DIMENSION_TAG)):
         name, length = parser.read_name(root.dimensions), parser.read_count()
         root.dimensions[name] = Dimension(length=length or record_count, is_unlimited=length == 0)
     root.attributes = parser.read_attributes()
@@ -89,7 +89,7 @@ def open_classic_file(path: str) -> Tree:
         return views[name][(*block, ...)].astype(root.arrays[name].dtype)
 
     dimension_names, offsets, record_sizes = list(root.dimensions), {}, {}
-    for _ in range(parser.read_list_length(_VARIABLE_TAG)):
+    for _ in range(parser.read_list_length(VARIABLE_TAG)):
         name = parser.read_name(root.arrays)
         indices = [parser.read_count() for _ in range(parser.read_count())]
         parser.check_field(all(index < len(dimension_names) for index in indices), f"dimension of variable {name!r}")
@@ -103,7 +103,7 @@ def open_classic_file(path: str) -> Tree:
             record_sizes[name] = math.prod(shape[1:]) * dtype.itemsize
     parser.check_field(all(offset >= parser.offset for offset in offsets.values()), "data offset")
     # The format omits the padding between records if there is only one record variable.
-    record_bytes = sum(size if len(record_sizes) == 1 else _add_padding(size) for size in record_sizes.values())
+    record_bytes = sum(size if len(record_sizes) == 1 else add_padding(size) for size in record_sizes.values())
     views: dict[str, NDArray[Any]] = {
         name: _view_array(contents, name, array, offsets[name], record_bytes if name in record_sizes else None)
         for name, array in root.arrays.items()
@@ -112,10 +112,16 @@ def open_classic_file(path: str) -> Tree:
     return Tree(DATA_MODELS[contents[:4]], {"": root})
 
 
-def _view_array(contents: mmap.mmap, name: str, array: Array, offset: int, record_bytes: int | None) -> NDArray[Any]:
+def compute_strides(array: Array, record_bytes: int | None) -> list[int]:
+    """Return the strides in the file. `record_bytes` is `None` unless the first dimension is unlimited."""
     strides = [math.prod(array.shape[axis + 1 :]) * array.dtype.itemsize for axis in range(len(array.shape))]
     if record_bytes is not None:
         strides[0] = record_bytes
+    return strides
+
+
+def _view_array(contents: mmap.mmap, name: str, array: Array, offset: int, record_bytes: int | None) -> NDArray[Any]:
+    strides = compute_strides(array, record_bytes)
     last_offset = offset + sum((length - 1) * stride for length, stride in zip(array.shape, strides, strict=True))
     if (end_offset := last_offset + array.dtype.itemsize) > len(contents):
         raise InvalidArgumentError(

@@ -35,8 +35,8 @@ from epochstore._netcdf_tree import (
     serialize_type,
 )
 from epochstore._types import resolve_dimension_names
-from epochstore.errors import InvalidArgumentError
-from epochstore.reader import Variable
+from epochstore.errors import InvalidArgumentError, NotFoundError
+from epochstore.reader import Checkpoint, Variable
 
 MANIFEST_ATTRIBUTE = "/netcdf"
 """No NetCDF name starts with a slash."""
@@ -149,6 +149,34 @@ def _split_foreign_compounds(group_path: str, group: Group) -> None:
                 for axis in range(len(array.shape), len(part.shape)):
                     dimension = Dimension(length=part.shape[axis], is_unlimited=False)
                     group.dimensions[part.get_dimension_names()[axis]] = dimension
+
+
+def select_variables(checkpoint: Checkpoint, names: Sequence[str] | None) -> tuple[dict[str, Variable], dict[str, Any]]:
+    """Return the variables in `names`, in the checkpoint's order, and attributes whose manifest has only those."""
+    variables, attributes = {variable.name: variable for variable in checkpoint.list_variables()}, checkpoint.attrs
+    if missing_names := [name for name in names or () if name not in variables]:
+        raise NotFoundError(f"the checkpoint with step={checkpoint.step} has no variables {missing_names}")
+    if names is None or not (omitted_names := variables.keys() - set(names)):
+        return variables, attributes
+    if manifest := _parse_manifest(attributes.get(MANIFEST_ATTRIBUTE)):
+        _remove_entries(manifest, omitted_names)
+        attributes[MANIFEST_ATTRIBUTE] = json.dumps(manifest)
+    return {name: variable for name, variable in variables.items() if name not in omitted_names}, attributes
+
+
+def _remove_entries(manifest: _Manifest, omitted_names: set[str]) -> None:
+    """Remove the variables all of whose members are in `omitted_names`, and the dimensions that no other has."""
+    used_paths = set()
+    for group_path, group in manifest["groups"].items():
+        for name, entry in [*group["variables"].items()]:
+            members = list_members(deserialize_type(entry.get("type", "u1")))
+            if all(member.format_name(join_path(group_path, name)) in omitted_names for member in members):
+                del group["variables"][name]
+            else:
+                used_paths.update(entry["dimension_paths"])
+    for group_path, group in manifest["groups"].items():
+        dimensions = group["dimensions"].items()
+        group["dimensions"] = {name: entry for name, entry in dimensions if join_path(group_path, name) in used_paths}
 
 
 def build_tree(variables: Mapping[str, Variable], checkpoint_attributes: Mapping[str, Any]) -> Tree:

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from epochstore._netcdf_attributes import FILL_VALUE_ATTRIBUTE, deserialize_value, serialize_value
 from epochstore._netcdf_encoding import decode_elements, is_split_type
 from epochstore._netcdf_manifest import MANIFEST_ATTRIBUTE, BlockReaders, CheckpointPlan, VariablePlan
-from epochstore._netcdf_tree import Block, build_origin_block, get_type_code, iter_blocks
+from epochstore._netcdf_tree import Array, Block, Tree, build_origin_block, get_type_code, iter_blocks, list_members
 from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Variable
 
@@ -88,15 +88,32 @@ def _restore_attributes(entries: Mapping[str, Any], planned: Mapping[str, Any]) 
     return {name: planned[name] if entry is None else deserialize_value(entry) for name, entry in entries.items()}
 
 
+def set_step_attribute(tree: Tree, step: int) -> None:
+    """Store a step other than 0 as text, because the classic data model has no 64-bit integers."""
+    if step != 0:
+        tree.groups[""].attributes[STEP_ATTRIBUTE] = str(step).encode()
+
+
+def map_file_names(tree: Tree, file_arrays: Mapping[str, Array]) -> dict[str, str]:
+    """Return, for each variable of the checkpoint of `tree`, its name in an import of `file_arrays`."""
+    return {
+        name: member.format_name(array_path)
+        for array_path, array in tree.iter_arrays()
+        for name, member in zip(array.variable_names, list_members(file_arrays[array_path].dtype), strict=True)
+    }
+
+
 def build_record(
     plan: CheckpointPlan,
     variables: Mapping[str, Variable],
     file_names: Mapping[str, str],
     attributes: Mapping[str, Any],
+    source: str | None = None,
 ) -> str | None:
     """Return the record for a checkpoint's `variables` and `attributes`, or `None` if `plan` reproduces them.
 
-    `file_names` maps the names of `variables` to their names in `plan`.
+    `file_names` maps the names of `variables` to their names in `plan`. With `source`, which identifies the checkpoint,
+    there is always a record.
     """
     changes, variable_digests = {}, {}
     for name, variable in variables.items():
@@ -107,7 +124,7 @@ def build_record(
             change["attrs"] = _omit_unchanged(original["attrs"], planned["attrs"])
         variable_digests[file_names[name]] = _hash_value(planned)
     original, planned = _serialize_attributes(attributes), _serialize_attributes(plan.attrs)
-    if MANIFEST_ATTRIBUTE in attributes and original == planned and not any(changes.values()):
+    if not source and MANIFEST_ATTRIBUTE in attributes and original == planned and not any(changes.values()):
         return None
     record = {
         "digest": _compute_digest(plan),
@@ -118,7 +135,7 @@ def build_record(
         "attrs": _omit_unchanged(original, planned),
         "variables": changes,
     }
-    return json.dumps(record, separators=(",", ":"))
+    return json.dumps(record | ({"source": source} if source else {}), separators=(",", ":"))
 
 
 def apply_record(text: bytes, plan: CheckpointPlan, readers: BlockReaders) -> tuple[CheckpointPlan, BlockReaders]:

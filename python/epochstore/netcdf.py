@@ -7,12 +7,10 @@ from __future__ import annotations
 
 import collections
 import contextlib
-import ctypes
-import errno
 import functools
 import os
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -20,16 +18,24 @@ from typing import Any, TypeAlias
 import h5py
 
 from epochstore._arguments import check_integer, check_step
+from epochstore._cdf5_export import ExportState, SegmentedExport
+from epochstore._cdf5_layout import build_layout
 from epochstore._netcdf_classic import DATA_MODELS, open_classic_file
 from epochstore._netcdf_encoding import encode_arrays, legalize_names, restore_complex_types
 from epochstore._netcdf_hdf5 import open_hdf5_file
 from epochstore._netcdf_library import append_attribute
-from epochstore._netcdf_manifest import BlockReaders, CheckpointPlan, build_tree, plan_checkpoint
+from epochstore._netcdf_manifest import BlockReaders, CheckpointPlan, build_tree, plan_checkpoint, select_variables
 from epochstore._netcdf_output import write_file
-from epochstore._netcdf_record import RECORD_ATTRIBUTE, STEP_ATTRIBUTE, apply_record, build_record
+from epochstore._netcdf_record import (
+    RECORD_ATTRIBUTE,
+    STEP_ATTRIBUTE,
+    apply_record,
+    build_record,
+    map_file_names,
+    set_step_attribute,
+)
 from epochstore._netcdf_tree import (
     NETCDF_TYPE_CODES,
-    Array,
     Block,
     FileVersion,
     Tree,
@@ -37,21 +43,20 @@ from epochstore._netcdf_tree import (
     get_block_shape,
     get_type_code,
     iter_blocks,
-    list_members,
     read_descriptor_version,
 )
 from epochstore._netcdf_worker import Worker, translate_errors
+from epochstore._output_files import check_output_path, publish_file
 from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Checkpoint, Variable
 from epochstore.run import Run
+from epochstore.transfer import Part, check_part
 from epochstore.writer import CheckpointInfo, CheckpointWriter
 
-__all__ = ["export_netcdf", "import_netcdf"]
+__all__ = ["ExportState", "export_cdf5", "export_netcdf", "import_netcdf"]
 
 BLOCK_BYTES_MAX = 32 << 20
 _DEFAULT_WORKER_COUNT_MAX = 8
-_AT_FDCWD = -100
-_RENAME_NOREPLACE = 1
 
 _Batch: TypeAlias = list[tuple[str, Block]]
 """Blocks, each with the name of its variable."""
@@ -105,14 +110,24 @@ def import_netcdf(
 
 
 def export_netcdf(
-    checkpoint: Checkpoint, path: str | os.PathLike[str], *, overwrite: bool = False, worker_count: int | None = None
+    checkpoint: Checkpoint,
+    path: str | os.PathLike[str],
+    *,
+    variables: Iterable[str] | None = None,
+    overwrite: bool = False,
+    worker_count: int | None = None,
 ) -> None:
     """Write the checkpoint as a file, which appears at `path` only when it is complete and durable.
 
-    `worker_count` threads read from the pool and compress, by default one per core and at most 8.
+    `variables` names those to write, by default all. `worker_count` threads read from the pool and compress, by default
+    one per core and at most 8.
     """
-    output_path, worker_count = Path(path).absolute(), _resolve_worker_count(worker_count)
-    _check_output_path(output_path, overwrite)
+    output_path, names, worker_count = (
+        Path(path).absolute(),
+        _check_names(variables),
+        _resolve_worker_count(worker_count),
+    )
+    check_output_path(output_path, overwrite)
     with (
         checkpoint.protect() as protected,
         tempfile.TemporaryDirectory(prefix=".epochstore-export-", dir=output_path.parent) as directory,
@@ -120,26 +135,34 @@ def export_netcdf(
     ):
         partial_path = os.path.join(directory, "partial.nc")
         with translate_errors(f"cannot export to {output_path}"):
-            worker.call_function(_export_checkpoint, protected, partial_path, worker_count, BLOCK_BYTES_MAX)
-        _sync_path(partial_path)
-        if overwrite:
-            os.replace(partial_path, output_path)
-        else:
-            _rename_exclusively(partial_path, output_path)
-    _sync_path(output_path.parent)
+            worker.call_function(_export_checkpoint, protected, names, partial_path, worker_count, BLOCK_BYTES_MAX)
+        publish_file(partial_path, output_path, overwrite)
 
 
-def _rename_exclusively(source: str, target: Path) -> None:
-    """Give `source` the name `target` atomically, unless that exists. NFS lacks the flag, and a mount lacks links."""
-    rename = getattr(ctypes.CDLL(None), "renameat2", None)
-    if rename and rename(_AT_FDCWD, os.fsencode(source), _AT_FDCWD, os.fsencode(target), _RENAME_NOREPLACE) == 0:
-        return
-    _check_output_path(target, overwrite=False)
-    try:
-        os.link(source, target)
-    except OSError as error:
-        error.add_note("without overwrite, the output's file system must support RENAME_NOREPLACE or hard links")
-        raise
+def export_cdf5(
+    checkpoint: Checkpoint,
+    path: str | os.PathLike[str],
+    *,
+    variables: Iterable[str] | None = None,
+    part: Part | None = None,
+    overwrite: bool = False,
+    worker_count: int | None = None,
+) -> ExportState:
+    """Like `export_netcdf`, in the CDF-5 format, which has no strings or groups. A repetition resumes.
+
+    `part=(index, count)` writes one share of the file. Parts run in any order or at once, and the last completes it.
+    """
+    part, names, worker_count = check_part(part), _check_names(variables), _resolve_worker_count(worker_count)
+    with checkpoint.protect() as protected:
+        source = protected._get_native().compute_source_digest().hex()
+        layout = build_layout(*select_variables(protected, names), protected.step, source)
+        return SegmentedExport(protected, layout, Path(path).absolute(), overwrite).run_part(part, worker_count)
+
+
+def _check_names(variables: Iterable[str] | None) -> list[str] | None:
+    if isinstance(variables, str | bytes):
+        raise InvalidArgumentError(f"{variables=} is not a list of names")
+    return None if variables is None else [*variables]
 
 
 def _resolve_worker_count(worker_count: int | None) -> int:
@@ -151,21 +174,6 @@ def _resolve_worker_count(worker_count: int | None) -> int:
 def _read_file_version(path: str) -> FileVersion:
     with open(path, "rb") as file:
         return read_descriptor_version(file.fileno())
-
-
-def _check_output_path(path: Path, overwrite: bool) -> None:
-    if not path.parent.is_dir():
-        raise FileNotFoundError(errno.ENOENT, "the output directory does not exist", str(path.parent))
-    if not overwrite and path.exists():
-        raise FileExistsError(errno.EEXIST, "the output exists, and overwrite is not set", str(path))
-
-
-def _sync_path(path: str | Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _iter_batches(plan: CheckpointPlan) -> Iterator[_Batch]:
@@ -241,34 +249,26 @@ def _import_batch(path: str, checkpoint: CheckpointWriter, batch: _Batch) -> Non
                 checkpoint[name].put(block, readers[name](block), zero_copy=True)
 
 
-def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, block_bytes_max: int) -> None:
-    variables = {variable.name: variable for variable in checkpoint.list_variables()}
-    tree = build_tree(variables, checkpoint.attrs)
+def _export_checkpoint(
+    checkpoint: Checkpoint, names: list[str] | None, path: str, thread_count: int, block_bytes_max: int
+) -> None:
+    variables, attributes = select_variables(checkpoint, names)
+    tree = build_tree(variables, attributes)
     restore_complex_types(tree)
     encode_arrays(tree, "bfcSU")
     legalize_names(tree)
-    if tree.data_model not in (None, "NETCDF4") and not _fits_data_model(tree, variables, checkpoint.attrs):
+    if tree.data_model not in (None, "NETCDF4") and not _fits_data_model(tree, variables, attributes):
         tree.data_model = "NETCDF4"
         legalize_names(tree)
-    if checkpoint.step != 0:
-        # It is text, because the classic data model has no 64-bit integers.
-        tree.groups[""].attributes[STEP_ATTRIBUTE] = str(checkpoint.step).encode()
+    set_step_attribute(tree, checkpoint.step)
     write_file(path, tree, thread_count, block_bytes_max)
     if tree.is_classic():
         return
     with h5py.File(path, "r") as file:
         file_tree = open_hdf5_file(file)
     file_arrays, (plan, _) = dict(file_tree.iter_arrays()), _plan_tree(file_tree)
-    if record := build_record(plan, variables, _map_file_names(tree, file_arrays), checkpoint.attrs):
+    if record := build_record(plan, variables, map_file_names(tree, file_arrays), attributes):
         append_attribute(path, RECORD_ATTRIBUTE, record.encode())
-
-
-def _map_file_names(tree: Tree, file_arrays: Mapping[str, Array]) -> dict[str, str]:
-    return {
-        name: member.format_name(array_path)
-        for array_path, array in tree.iter_arrays()
-        for name, member in zip(array.variable_names, list_members(file_arrays[array_path].dtype), strict=True)
-    }
 
 
 def _fits_data_model(tree: Tree, variables: Mapping[str, Variable], attributes: Mapping[str, Any]) -> bool:
@@ -285,5 +285,5 @@ def _fits_data_model(tree: Tree, variables: Mapping[str, Variable], attributes: 
     if not tree.is_classic():
         return True
     # A classic file gets no record.
-    file_names = _map_file_names(tree, dict(tree.iter_arrays()))
+    file_names = map_file_names(tree, dict(tree.iter_arrays()))
     return build_record(plan_checkpoint(tree)[0], variables, file_names, attributes) is None

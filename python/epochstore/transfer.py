@@ -45,11 +45,18 @@ def convert_directory(directory: str | os.PathLike[str]) -> str:
     return os.path.join(os.getcwd(), directory)
 
 
-def build_options(part: Part | None, show_progress: bool, take_over: bool = False) -> tuple[int, int, bool, bool]:
-    """Return the options in the form of the native module."""
+def check_part(part: Part | None) -> Part:
+    """Return the index and the count of `part`, by default those of the only part."""
     if part is None:
         part = (0, 1)
     if not isinstance(part, tuple | list) or len(part) != 2:
         raise InvalidArgumentError(f"{part=} is not (index, count), such as (0, 8)")
     index, count = (check_integer("part", number, 0, 2**32 - 1) for number in part)
-    return index, count, bool(take_over), bool(show_progress)
+    if index >= count:
+        raise InvalidArgumentError(f"part {index}/{count} needs an index from 0 to below its count")
+    return index, count
+
+
+def build_options(part: Part | None, show_progress: bool, take_over: bool = False) -> tuple[int, int, bool, bool]:
+    """Return the options in the form of the native module."""
+    return *check_part(part), bool(take_over), bool(show_progress)

@@ -11,7 +11,8 @@ import pytest
 
 import epochstore
 from epochstore.netcdf import export_netcdf, import_netcdf
-from test_netcdf import check_archive, check_xarray_view, describe_values
+from netcdf_support import describe_values
+from test_netcdf import check_archive, check_xarray_view
 
 UNSUPPORTED_ITEMS: dict[str, Callable[[h5py.File], object]] = {
     "opaque": lambda file: file.create_dataset("item", 2, "V8"),

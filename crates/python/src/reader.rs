@@ -30,6 +30,18 @@ impl NativeReader {
         (self.0.get_id(), self.0.get_step(), self.0.get_epoch().0)
     }
 
+    fn compute_source_digest(&self) -> Vec<u8> {
+        self.0.compute_source_digest()
+    }
+
+    fn retain_for_transfer(&self, py: Python<'_>, transfer_id: &[u8]) -> PyResult<()> {
+        block_on(py, async || self.0.retain_for_transfer(transfer_id).await)
+    }
+
+    fn release_transfer(&self, py: Python<'_>, transfer_id: &[u8]) -> PyResult<()> {
+        block_on(py, async || self.0.release_transfer(transfer_id).await)
+    }
+
     fn protect(&self, py: Python<'_>) -> PyResult<Self> {
         block_on(py, async || CheckpointReader::clone(&self.0).protect().await).map(Self::new)
     }

@@ -32,6 +32,36 @@ const TEXT_MEMORY_BYTES: u64 = 16 << 20;
 /// The count of arrays whose written boxes are listed at once.
 const CONCURRENT_ARRAY_COUNT: usize = 16;
 
+impl CheckpointReader {
+    /// Returns a value that tells this checkpoint from all others, in any pool.
+    #[doc(hidden)]
+    pub fn compute_source_digest(&self) -> Vec<u8> {
+        compute_digest(&self.encode_identity()).to_vec()
+    }
+
+    /// Keeps the checkpoint from retention for 7 days, under one lease for all callers with `transfer_id`.
+    #[doc(hidden)]
+    pub async fn retain_for_transfer(&self, transfer_id: &[u8]) -> Result<()> {
+        self.container.hold_lease(derive_lease_key(transfer_id), self.get_epoch(), RETENTION_LIFETIME).await.map(drop)
+    }
+
+    /// Ends the lease of [`Self::retain_for_transfer`], if it exists.
+    #[doc(hidden)]
+    pub async fn release_transfer(&self, transfer_id: &[u8]) -> Result<()> {
+        self.container.release_lease(derive_lease_key(transfer_id)).await
+    }
+
+    fn encode_identity(&self) -> Vec<u8> {
+        encode(&(self.container.get_pool().get_id(), self.container.get_id(), self.attempt, self.get_epoch()))
+    }
+}
+
+fn derive_lease_key(transfer_id: &[u8]) -> LeaseKey {
+    let digest = compute_digest(transfer_id);
+    let [id, secret] = [0, 1].map(|index| u64::from_le_bytes(digest.as_chunks().0[index]));
+    LeaseKey { id, secret }
+}
+
 pub(super) struct Source {
     checkpoint: CheckpointReader,
     pub(super) description: Description,
@@ -77,7 +107,7 @@ impl Source {
             arrays: arrays.into_iter().map(|(name, array)| (name, array.get_definition().clone())).collect(),
         };
         let plan = Plan::new(items);
-        let id = plan.compute_id(&encode(&(container.get_pool().get_id(), container.get_id(), attempt, epoch)));
+        let id = plan.compute_id(&checkpoint.encode_identity());
         Ok(Self { checkpoint: checkpoint.clone(), description, plan, id })
     }
 
@@ -103,28 +133,26 @@ impl Source {
         instance_id: u64,
         part: impl Future<Output = Result<TransferOutcome>>,
     ) -> Result<TransferOutcome> {
-        let digest = compute_digest(&encode(&(self.id, instance_id)));
-        let [id, secret] = [0, 1].map(|index| u64::from_le_bytes(digest.as_chunks().0[index]));
-        let (container, key) = (&self.checkpoint.container, LeaseKey { id, secret });
-        container.hold_lease(key, self.checkpoint.get_epoch(), RETENTION_LIFETIME).await?;
+        let transfer_id = encode(&(self.id, instance_id));
+        self.checkpoint.retain_for_transfer(&transfer_id).await?;
         let outcome = tokio::select! {
             result = Box::pin(part) => result?,
-            never = self.renew_lease(key) => match never {},
+            never = self.renew_lease(&transfer_id) => match never {},
         };
         if outcome.missing_file_count == 0
-            && let Err(error) = container.release_lease(key).await
+            && let Err(error) = self.checkpoint.release_transfer(&transfer_id).await
         {
-            tracing::warn!(snapshot = key.format_name(), %error, "cannot delete the snapshot of a complete transfer");
+            tracing::warn!(snapshot = derive_lease_key(&transfer_id).format_name(), %error, "cannot delete the snapshot of a complete transfer");
         }
         Ok(outcome)
     }
 
-    async fn renew_lease(&self, key: LeaseKey) -> Infallible {
+    async fn renew_lease(&self, transfer_id: &[u8]) -> Infallible {
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
-            let (container, epoch) = (&self.checkpoint.container, self.checkpoint.get_epoch());
-            if let Err(error) = container.hold_lease(key, epoch, RETENTION_LIFETIME).await {
-                tracing::warn!(snapshot = key.format_name(), %error, "cannot renew the snapshot of a transfer");
+            if let Err(error) = self.checkpoint.retain_for_transfer(transfer_id).await {
+                let snapshot = derive_lease_key(transfer_id).format_name();
+                tracing::warn!(snapshot, %error, "cannot renew the snapshot of a transfer");
             }
         }
     }
