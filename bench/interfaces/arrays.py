@@ -179,9 +179,10 @@ def time_netcdf_conversion(trial: Trial, shape: tuple[int, ...], **keywords: Any
         run_command(
             *([*converter, "import-netcdf", source, trial.name] if trial.is_product else ["nccopy", source, stored])
         )
-    with trial.measure_reads("export"):
-        run_command(
-            *([*converter, "export-netcdf", trial.name, output] if trial.is_product else ["nccopy", stored, output])
-        )
-        apply_to_descriptor(os.fsync, output)
-    verify_equal(read_netcdf_file(output), expected)
+    for operation, options, peer_options in [("export", [], []), ("export_cdf5", ["--cdf5"], ["-k", "cdf5"])]:
+        command = [*converter, "export-netcdf", trial.name, *options]
+        with trial.measure_reads(operation):
+            run_command(*(command if trial.is_product else ["nccopy", *peer_options, stored]), output)
+            apply_to_descriptor(os.fsync, output)
+        verify_equal(read_netcdf_file(output), expected)
+        output.unlink()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -198,3 +199,17 @@ def test_read_repeats_if_the_array_grows_before_its_document_is_read(source: Any
     with mock.patch.object(type(source), "_read_blob", read_blob):
         assert source.get_sync("g/a/c/3/0") is None
     assert not pending_shapes
+
+
+def test_file_copy_without_the_flag_keeps_outer_elements_as_a_local_shrink_does(
+    run: epochstore.Run, tmp_path: Path
+) -> None:
+    """A reader of the array opens the same two files, and must not fail beside a live append."""
+    names, file_system = ["g/a/zarr.json", "g/a/c/2/1"], FileSystem(run)
+    interrupt_shrink(open_url_store(run, "data.zarr"))
+    create_array(tmp_path / "local", VALUES, "chunks").resize(INNER_SHAPE)
+    file_system.get([f"data.zarr/{name}" for name in names], [str(tmp_path / "copy" / name) for name in names])
+    for directory_name in ("local", "copy"):
+        array = zarr.open_array(tmp_path / directory_name, path="g/a")
+        array.resize(OUTER_SHAPE)
+        assert array[5, 3] == VALUES[5, 3]
