@@ -1,6 +1,6 @@
 """After a full disk, killed parts or an outage, a CDF-5 export must be absent or whole, and a repetition must resume.
 
-The parts are killed after 1 to 6 of the file's 7 segments, and when the file appears. The last rounds write to a mount.
+The parts are killed after 1 to 5 of the file's 5 segments. One round writes to a mount.
 """
 
 import filecmp
@@ -26,7 +26,7 @@ from support import (
     wait_until,
 )
 
-VALUES = make_values(1, 100 * MIB)
+VALUES = make_values(1, 132 * MIB)
 EXPECTED_PATH = Path("expected.nc")
 
 
@@ -46,7 +46,7 @@ def finish_export(run, path, segment_count_min):
         assert_true(filecmp.cmp(path, EXPECTED_PATH, shallow=False), "an unfinished file has the output's name")
     with run.open_checkpoint(1) as checkpoint:
         state = export_cdf5(checkpoint, path)
-    written_bytes_max = (state.segment_count - segment_count_min) * 16 * MIB
+    written_bytes_max = (state.segment_count - segment_count_min) * 32 * MIB
     assert_true(state.is_complete and state.written_bytes <= written_bytes_max, f"the export started again: {state}")
     assert_true(filecmp.cmp(path, EXPECTED_PATH, shallow=False), "the resumed file differs")
     assert_true(not Path(f"{path}.partial").exists(), "the unfinished export remains")
@@ -73,13 +73,13 @@ def check_behaviour(pool):
 
     disk.mkdir()
     run_process("mount", "-t", "tmpfs", "-o", "size=70m", "tmpfs", disk, check=True)
-    result = run_process(*build_command(path, "--cdf5", "--workers", "2"))
+    result = run_process(*build_command(path, "--cdf5", "--workers", "1"))
     assert_true(is_command_refusal(result) and "No space left" in result.stderr, f"a full disk gave {result}")
     assert_true(not path.exists(), "the output exists after a full disk")
     run_process("mount", "-o", "remount,size=200m", disk, check=True)
     finish_export(run, path, 2)
 
-    for segment_count in (1, 3, 6, 7):
+    for segment_count in (1, 2, 4, 5):
         kill_parts(path, segment_count)
         finish_export(run, path, segment_count)
 
@@ -94,7 +94,7 @@ def check_behaviour(pool):
         assert_true(capture_refusal(lambda: export_cdf5(checkpoint, path), epochstore.Error), "no outage")
         assert_equal(path.exists(), False, "the output's existence during the outage")
         pool.start_servers()
-    finish_export(pool.open_run(), path, 3)
+    finish_export(pool.open_run(), path, 2)
     return "every export resumed"
 
 

@@ -25,12 +25,11 @@ from numpy.typing import NDArray
 
 from epochstore._cdf5_layout import PAGE_BYTES, FileLayout
 from epochstore._output_files import check_output_path, publish_file, sync_path
-from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Checkpoint
 from epochstore.transfer import Part
 
 # The unit of a read and a write. Multiples of it are the bounds of segments, so hosts share no page or stripe.
-BLOCK_BYTES = 16 << 20
+BLOCK_BYTES = 32 << 20
 _SEGMENT_COUNT_MAX = 16384
 _DATA_NAME = "data"
 
@@ -97,13 +96,11 @@ class SegmentedExport:
         if len(names) != 1 or not names[0].startswith(self._digest):
             message = "it is not the unfinished export of this checkpoint and these variables; finish or delete it"
             raise FileExistsError(errno.EEXIST, message, str(self._partial_path))
-        directory = self._partial_path / names[0]
-        if (data_bytes := (directory / _DATA_NAME).stat().st_size) != self._layout.file_bytes:
-            raise InvalidArgumentError(
-                f"{directory / _DATA_NAME} has {data_bytes} bytes instead of {self._layout.file_bytes}; "
-                f"delete {self._partial_path}, and repeat all parts"
-            )
-        return directory
+        data_path = self._partial_path / names[0] / _DATA_NAME
+        if not data_path.exists() or data_path.stat().st_size != self._layout.file_bytes:
+            message = f"it has no data file of {self._layout.file_bytes} bytes; delete it, and repeat all parts"
+            raise OSError(errno.EINVAL, message, str(self._partial_path))
+        return data_path.parent
 
     def _create_directory(self) -> None:
         with tempfile.TemporaryDirectory(prefix=".epochstore-export-", dir=self._path.parent) as temporary_path:

@@ -197,7 +197,7 @@ def test_part_does_not_record_segments_in_a_later_directory(run: epochstore.Run,
 def test_truncated_data_is_refused(run: epochstore.Run, path: Path) -> None:
     export_cdf5(checkpoint := write_checkpoint(run), path, part=(0, 2))
     os.truncate(*path.parent.glob("*/*/data"), BLOCK_BYTES)
-    with pytest.raises(epochstore.InvalidArgumentError, match="repeat all parts"):
+    with pytest.raises(OSError, match="repeat all parts"):
         export_cdf5(checkpoint, path)
 
 
