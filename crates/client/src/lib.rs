@@ -67,7 +67,7 @@ pub use pool::Pool;
 pub use read_window::{ReadExecutor, ReadWindow, WindowPlan};
 pub use replacement::{ArrayReplacement, UnfinishedReplacement};
 pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary, Space};
-pub use stream::{STREAM_UNIT_BYTES, Stream, StreamId, StreamReader, UnitLengths};
+pub use stream::{LONG_UNIT_BYTES, STREAM_UNIT_BYTES, Stream, StreamId, StreamReader, UnitLengths};
 pub use support::RetryTimer;
 pub use view::{ReadPosition, Versioned};
 pub use write_buffer::{DataTracker, FailureGuard, Reservation, WriteBudget, WriteBuffer, WriteRegion};

@@ -148,11 +148,12 @@ impl Session {
     /// Returns the option `get_buffer_bytes`, lowered to what the process's memory bound allows one reader.
     pub fn get_read_buffer_bytes(&self) -> usize {
         const BOUND_DIVISOR: usize = 6;
-        self.shared
-            .options
-            .get_buffer_bytes
-            .min(self.shared.memory.map_or(usize::MAX, MemoryBound::get_capacity) / BOUND_DIVISOR)
-            .max(1)
+        self.shared.options.get_buffer_bytes.min(self.get_memory_bound_bytes() / BOUND_DIVISOR).max(1)
+    }
+
+    /// Returns how much the buffers of this process may take now.
+    pub fn get_memory_bound_bytes(&self) -> usize {
+        self.shared.memory.map_or(usize::MAX, MemoryBound::get_capacity)
     }
 
     /// Returns whether this session's reads compete with many waiting writers.

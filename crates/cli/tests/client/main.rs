@@ -9,6 +9,7 @@ mod compression;
 mod credentials;
 mod deferred_index;
 mod exchange;
+mod long_units;
 mod model;
 mod quorum_loss;
 mod read_ahead;

@@ -22,6 +22,7 @@ const BLOCK_BYTES_MIN: usize = 2 << 20;
 /// Bounds the copies of application data, also by the memory bound of the process, and provides their buffers.
 pub struct WriteBudget {
     bytes_max: usize,
+    retained_bytes: usize,
     copies: Arc<Semaphore>,
     /// Separate from `copies`, all of which may be held by writes that wait for this.
     deferred_copies: Arc<Semaphore>,
@@ -42,13 +43,18 @@ pub struct Reservation {
 impl WriteBudget {
     /// Creates a budget of `bytes_max`.
     pub fn new(bytes_max: usize) -> Arc<Self> {
+        Self::with_retained_bytes(bytes_max, STREAM_UNIT_BYTES)
+    }
+
+    /// Like [`Self::new`], for a user that may hold `retained_bytes` until its next call, as a stream does its unfinished unit.
+    pub fn with_retained_bytes(bytes_max: usize, retained_bytes: usize) -> Arc<Self> {
         let bytes_max = bytes_max.min(Semaphore::MAX_PERMITS);
         Arc::new(Self {
             bytes_max,
+            retained_bytes,
             copies: Arc::new(Semaphore::new(bytes_max)),
             deferred_copies: Arc::new(Semaphore::new(bytes_max.min(DEFERRED_BYTES_MAX))),
-            // An open stream holds its unfinished unit until its next put.
-            copy_account: MemoryAccount::new(MemoryUse::QueuedWrites, STREAM_UNIT_BYTES),
+            copy_account: MemoryAccount::new(MemoryUse::QueuedWrites, retained_bytes),
             deferred_account: MemoryAccount::new(MemoryUse::Transfers, 0),
             on_release: Notify::new(),
             wait_account: Mutex::default(),
@@ -59,6 +65,11 @@ impl WriteBudget {
     /// Returns the capacity.
     pub fn get_bytes_max(&self) -> usize {
         self.bytes_max
+    }
+
+    /// See [`Self::with_retained_bytes`].
+    pub fn get_retained_bytes(&self) -> usize {
+        self.retained_bytes
     }
 
     /// Waits until a call may copy `byte_count` bytes. More than the capacity takes all of it.

@@ -125,10 +125,16 @@ impl StreamEntry {
     pub(crate) fn open_reader(&self, object: &Object, position: &ReadPosition) -> StreamReader {
         let reader =
             object.open_stream(self.location.id).open_reader(self.location.get_stored_length(), position.clone());
-        // With an index, no read reaches the stored units of freed logical ones.
-        let removed_units =
-            if self.location.get_block_index().is_some() { Vec::new() } else { self.freed_units.clone() };
-        reader.with_unit_lengths(self.location.get_unit_lengths()).with_removed_units(removed_units)
+        let (lengths, unit_bytes) = (self.location.get_unit_lengths(), Stream::UNIT_BYTES.get_value() as u64);
+        // Without an index, stored addresses are logical ones. With one, no read reaches the stored units of freed logical ones.
+        let freed_units = if self.location.get_block_index().is_some() { &[] } else { &self.freed_units[..] };
+        let find_removed_units = |units: &Range<u64>| {
+            lengths.find_enclosed_units(
+                units.start.saturating_mul(unit_bytes)..units.end.saturating_mul(unit_bytes),
+                false,
+            )
+        };
+        reader.with_unit_lengths(lengths).with_removed_units(freed_units.iter().map(find_removed_units).collect())
     }
 
     /// Returns whether the last unit was freed, and so every piece is overwritten.

@@ -101,14 +101,14 @@ impl Output {
         let is_owner = attach_options.is_none();
         let AttachOptions { marker_epoch, has_writer_count, .. } = attach_options.unwrap_or_default();
         let (is_closed, block_count, pending_close, stream) = Default::default();
-        let copy_bytes_max = object.get_container().get_pool().get_session().get_options().put_buffer_bytes;
+        let queue = create_queue(step, object.get_container().get_pool());
         Arc::new(Self {
             states: StateWriter { object: object.clone(), marker_epoch, closing_stream: Arc::default() },
             object,
             step,
             serial,
             is_owner,
-            queue: create_queue(step, copy_bytes_max),
+            queue,
             load: Arc::default(),
             is_closed,
             is_committing: false.into(),

@@ -3,18 +3,20 @@
 //! The task of each logical unit receives the [`Packer`] from that of the previous one, encodes its unit, passes the packer
 //! on, and writes the stored units that it has completed. So the writes of the first n tasks include every full stored unit
 //! of the first n logical ones. A task keeps its unit's reservation until those writes end, and completes at most one
-//! full unit. The unfinished stored unit has no reservation: it waits for later puts, which would wait for its memory.
+//! full unit. A long unit takes two logical ones, so the first half's reservation stays with it. Otherwise the unfinished
+//! stored unit has none: it waits for later puts, which would wait for its memory.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use epochstore_client::{DataTracker, Result, Stream, UnitLengths, WriteBudget};
+use epochstore_client::{DataTracker, Reservation, Result, Stream, WriteBudget};
 use epochstore_codec::Effort;
 use epochstore_stripe::Buffer;
 use futures::future::try_join_all;
 
 use super::encoder::{UnitContents, UnitEncoder};
+use super::queue::SHORT_UNIT_COUNT;
 use super::reclamation::UnitMap;
 use crate::format::{BlockGroup, BlockIndex, StreamStorage, compress_record};
 
@@ -52,6 +54,8 @@ pub(super) struct Packer {
     parts: Vec<Bytes>,
     /// Each with its index.
     finished: Vec<(u64, Vec<Bytes>)>,
+    /// That of the last logical unit, if it has only added to a long stored unit.
+    reservation: Option<Reservation>,
 }
 
 impl PipelineLoad {
@@ -82,6 +86,7 @@ impl Packer {
             buffer,
             parts,
             finished,
+            reservation: None,
         })
     }
 
@@ -115,19 +120,30 @@ impl Packer {
         let size_list = compress_record(&self.variable_bytes);
         let size_list_bytes = size_list.len() as u64;
         self.append_references(vec![[pages.unwrap_or_default(), size_list].concat().into()]);
-        if self.get_free_bytes() < unit_bytes {
+        if self.get_free_bytes() < self.get_unit_bytes() {
             self.finish_unit();
         }
         self.unit_map.finish_stream(self.stored_length);
-        let (unit_lengths, stored_length) = (UnitLengths::default(), self.stored_length);
+        let (unit_lengths, stored_length) = (self.unit_map.lengths, self.stored_length);
         StreamStorage { unit_lengths, stored_length, saved_bytes, index, size_list_bytes }
     }
 
-    /// Returns the write of the stored units that have been finished since the last call.
-    pub(super) fn take_writes(&mut self, tracker: DataTracker) -> impl Future<Output = Result<()>> + use<> {
+    /// Returns the write of the stored units that have been finished since the last call. `reservation` is that of the
+    /// last logical unit.
+    pub(super) fn take_writes(
+        &mut self,
+        tracker: DataTracker,
+        reservation: Reservation,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let reservations = if self.finished.is_empty() && self.is_unit_long() {
+            [self.reservation.replace(reservation), None]
+        } else {
+            [self.reservation.take(), Some(reservation)]
+        };
         let (stream, load, units) = (self.stream.clone(), self.load.clone(), std::mem::take(&mut self.finished));
         load.in_flight_count.fetch_add(units.len(), Ordering::Relaxed);
         async move {
+            let _reservations = reservations;
             let write_unit = async |(index, parts): (u64, Vec<Bytes>)| {
                 stream.write_unit(index, parts.into_iter().map(|part| tracker.track_data(part)).collect()).await?;
                 load.in_flight_count.fetch_sub(1, Ordering::Relaxed);
@@ -176,12 +192,11 @@ impl Packer {
     async fn append_copies(&mut self, parts: &[Bytes], budget: &WriteBudget) {
         for mut part in parts.iter().map(|part| &part[..]) {
             while !part.is_empty() {
-                let free_bytes = self.get_free_bytes();
+                let (free_bytes, unit_bytes) = (self.get_free_bytes(), self.get_unit_bytes());
                 let (buffer, used_bytes) = match &mut self.buffer {
                     Some(buffer) => buffer,
                     empty => {
-                        let (mut buffer, mut used_bytes) =
-                            (budget.allocate_buffer(Stream::UNIT_BYTES.get_value()).await, 0);
+                        let (mut buffer, mut used_bytes) = (budget.allocate_buffer(unit_bytes).await, 0);
                         for earlier in self.parts.drain(..) {
                             buffer.as_mut()[used_bytes..][..earlier.len()].copy_from_slice(&earlier);
                             used_bytes += earlier.len();
@@ -197,9 +212,22 @@ impl Packer {
         }
     }
 
+    /// Returns whether the unfinished stored unit is longer than a logical one.
+    pub(super) fn is_unit_long(&self) -> bool {
+        let lengths = self.unit_map.lengths;
+        lengths.later_bytes > lengths.first_bytes
+            && SHORT_UNIT_COUNT.is_reached_by(lengths.find_unit(self.stored_length))
+    }
+
+    /// Returns the full length of the unfinished stored unit.
+    fn get_unit_bytes(&self) -> usize {
+        let lengths = self.unit_map.lengths;
+        lengths.get_unit_bytes(lengths.find_unit(self.stored_length))
+    }
+
     fn get_free_bytes(&self) -> usize {
-        let unit_bytes = Stream::UNIT_BYTES.get_value();
-        unit_bytes - (self.stored_length % unit_bytes as u64) as usize
+        let lengths = self.unit_map.lengths;
+        (lengths.get_unit_start(lengths.find_unit(self.stored_length) + 1) - self.stored_length) as usize
     }
 
     fn advance(&mut self, byte_count: usize) {
@@ -217,11 +245,11 @@ impl Packer {
     fn finish_unit(&mut self) {
         self.freeze_buffer();
         // Readers compute a byte's unit from its address, so only the last unit may be short.
-        let unit_bytes = Stream::UNIT_BYTES.get_value() as u64;
-        let (index, parts) = ((self.stored_length - 1) / unit_bytes, std::mem::take(&mut self.parts));
+        let lengths = self.unit_map.lengths;
+        let (index, parts) = (lengths.find_unit(self.stored_length - 1), std::mem::take(&mut self.parts));
         let part_bytes: usize = parts.iter().map(Bytes::len).sum();
         assert_eq!(
-            index * unit_bytes + part_bytes as u64,
+            lengths.get_unit_start(index) + part_bytes as u64,
             self.stored_length,
             "unit {index} must start at its boundary"
         );

@@ -18,8 +18,11 @@ use crate::read::{CheckpointIndex, PieceOrder, run_loads};
 const EXCESS_BYTES_PER_PIECE_MIN: Threshold<u64> = define_threshold!(4096, 1..=8);
 
 /// Tells a handle where the logical units of one of its streams are stored, once their tasks have ended.
-#[derive(Default)]
-pub(super) struct UnitMap(Mutex<UnitMapState>);
+pub(super) struct UnitMap {
+    /// Those of the stored units.
+    pub(super) lengths: UnitLengths,
+    state: Mutex<UnitMapState>,
+}
 
 #[derive(Default)]
 struct UnitMapState {
@@ -31,35 +34,33 @@ struct UnitMapState {
 }
 
 impl UnitMap {
+    pub(super) fn new(lengths: UnitLengths) -> Arc<Self> {
+        Arc::new(Self { lengths, state: Mutex::default() })
+    }
+
     pub(super) fn add_unit(&self, stored_end: u64) {
-        self.0.lock().ends.push(stored_end);
+        self.state.lock().ends.push(stored_end);
     }
 
     pub(super) fn finish_stream(&self, stored_length: u64) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         *state.ends.last_mut().expect("a stream has at least its table") = stored_length;
         state.is_finished = true;
     }
 
     /// Frees logical `units`, and returns the stored units that had no other unfreed bytes.
     fn free_units(&self, units: Range<u64>) -> Range<u64> {
-        let UnitMapState { ends, is_finished, freed } = &mut *self.0.lock();
+        let UnitMapState { ends, is_finished, freed } = &mut *self.state.lock();
         let earlier = freed.range(..units.start).next_back().filter(|(_, end)| **end == units.start);
         let start = earlier.map_or(units.start, |(start, _)| *start);
         let end = freed.remove(&units.end).unwrap_or(units.end);
         freed.insert(start, end);
         let locate_unit = |unit: u64| unit.checked_sub(1).map_or(0, |previous| ends[previous as usize]);
-        let (lengths, is_at_end) = (UnitLengths::default(), *is_finished && end == ends.len() as u64);
-        let enclosed = find_enclosed_units(lengths, locate_unit(start)..locate_unit(end), is_at_end);
+        let (lengths, is_at_end) = (self.lengths, *is_finished && end == ends.len() as u64);
+        let enclosed = lengths.find_enclosed_units(locate_unit(start)..locate_unit(end), is_at_end);
         let touched = lengths.find_units(locate_unit(units.start)..locate_unit(units.end));
         enclosed.start.max(touched.start)..enclosed.end.min(touched.end)
     }
-}
-
-/// Returns the stored units that lie within `addresses`. If those are at the stream's end, its short unit counts too.
-fn find_enclosed_units(lengths: UnitLengths, addresses: Range<u64>, is_at_end: bool) -> Range<u64> {
-    let end = if is_at_end { lengths.find_units(0..addresses.end).end } else { lengths.find_unit(addresses.end) };
-    lengths.find_units(0..addresses.start).end..end
 }
 
 /// Removes the stored units of a handle's newly `freed` logical ones, each range of which has its map in `unit_maps`.
@@ -100,7 +101,7 @@ pub(crate) async fn find_stored_units(
     let bounds = [units.start, units.end];
     let addresses = index.tables.open_table(stream).locate_units(&bounds[..2 - usize::from(is_at_end)]).await?;
     let end = addresses.get(1).copied().unwrap_or(location.get_stored_length());
-    Ok(find_enclosed_units(location.get_unit_lengths(), addresses[0]..end, is_at_end))
+    Ok(location.get_unit_lengths().find_enclosed_units(addresses[0]..end, is_at_end))
 }
 
 /// Returns whether a commit should search `streams`. It does only if one process can hold all their pieces.

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Reservation, Result, STREAM_UNIT_BYTES, Stream};
+use epochstore_client::{Error, LONG_UNIT_BYTES, Reservation, Result, STREAM_UNIT_BYTES, Stream};
 use epochstore_protocol::{Threshold, define_threshold};
 use epochstore_stripe::Buffer;
 use tokio::sync::oneshot;
 
 use super::encoder::{PieceShape, UnitContents};
 use super::packer::{Packer, PipelineLoad};
-use super::queue::{WriteQueue, reserve_write};
+use super::queue::{WriteQueue, choose_unit_lengths, reserve_write};
 use super::reclamation::UnitMap;
 use crate::format::StreamStorage;
 use crate::geometry::{Strides, Target};
@@ -83,7 +83,7 @@ struct CopyBuffer {
 
 impl UnitWriter {
     pub(super) fn new(stream: Stream, queue: Arc<WriteQueue>, load: Arc<PipelineLoad>) -> Self {
-        let ((sender, packer), unit_map) = (oneshot::channel(), Arc::<UnitMap>::default());
+        let ((sender, packer), unit_map) = (oneshot::channel(), UnitMap::new(choose_unit_lengths(&queue)));
         let _ = sender.send(Packer::new(stream.clone(), load.clone(), unit_map.clone()));
         let (length, parts, contents, piece, copies, copied_bytes) = Default::default();
         Self { stream, queue, load, unit_map, packer, length, parts, contents, piece, copies, copied_bytes }
@@ -158,15 +158,18 @@ impl UnitWriter {
         let predecessor = std::mem::replace(&mut self.packer, receiver);
         self.load.unencoded_count.fetch_add(usize::from(!parts.is_empty()), Ordering::Relaxed);
         let pack_unit = async move |mut packer: Box<Packer>, tracker| {
-            let (_reservation, mut deferred_reservation, mut gathered) = (reservation, None, Bytes::new());
+            let (mut deferred_reservation, mut gathered) = (None, Bytes::new());
+            // The task that completes a long unit reserves for its first half too.
+            let stored_bytes = if packer.is_unit_long() { LONG_UNIT_BYTES } else { STREAM_UNIT_BYTES };
             if deferred_bytes > 0 {
                 // Buffers of one length replace each other in the pool.
                 let is_long = SHORT_COPY_BYTES_MAX.is_exceeded_by(deferred_bytes) || needs_output;
-                let length = if is_long { STREAM_UNIT_BYTES } else { deferred_bytes };
-                deferred_reservation = Some(budget.reserve_deferred_bytes(length).await);
+                let (length, reserved_bytes) =
+                    if is_long { (STREAM_UNIT_BYTES, stored_bytes) } else { (deferred_bytes, deferred_bytes) };
+                deferred_reservation = Some(budget.reserve_deferred_bytes(reserved_bytes).await);
                 gathered = gather_deferred_parts(&parts, budget.allocate_buffer(length).await);
             } else if needs_output {
-                deferred_reservation = Some(budget.reserve_deferred_bytes(STREAM_UNIT_BYTES).await);
+                deferred_reservation = Some(budget.reserve_deferred_bytes(stored_bytes).await);
             }
             if !parts.is_empty() {
                 let input = resolve_parts(parts, copies, gathered);
@@ -176,7 +179,7 @@ impl UnitWriter {
             if let Some((variable_count, on_end)) = end {
                 let _ = on_end.send(packer.finish_stream(variable_count));
             }
-            let writes = packer.take_writes(tracker);
+            let writes = packer.take_writes(tracker, reservation);
             let _ = sender.send(packer);
             writes.await
         };

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use epochstore_placement::{Placement, locate_chunk, locate_dkey};
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, GroupId, INLINE_STRIPE_BYTES_MAX,
-    INLINE_VALUE_BYTES_MAX, InlineStripe, LOG_ENTRY_BYTES_MAX, Mutation, ObjectId, Result, Span, StripeId, StripeScope,
-    StripeSlice, Threshold, Value, ValueData, ValueKey, define_threshold,
+    ChunkBox, ChunkRegion, CommitPart, ContainerId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error, Extent, GroupId,
+    INLINE_STRIPE_BYTES_MAX, INLINE_VALUE_BYTES_MAX, InlineStripe, LOG_ENTRY_BYTES_MAX, Mutation, ObjectId, Result,
+    Span, StripeId, StripeScope, StripeSlice, Threshold, Value, ValueData, ValueKey, define_threshold,
 };
 use foldhash::HashMap;
 use serde::Serialize;
@@ -15,7 +15,7 @@ use super::WriteOperation;
 use super::commit::CommitBatch;
 use super::store::PendingStripe;
 use crate::call::find_layout;
-use crate::options::FRAGMENT_BYTES_TARGET;
+use crate::options::{FRAGMENT_BYTES_TARGET, LONG_FRAGMENT_FACTOR};
 
 /// Upper bounds of what an encoded commit spends on a stripe with its receipts, on a reference to a stripe, and on
 /// the fixed fields of a mutation.
@@ -215,7 +215,10 @@ impl Planner<'_> {
                     let value = Value { data: ValueData::Inline(parts.concat().into()), checksum };
                     PlannedMutation::Complete(Mutation::PutValue { key: key.clone(), value })
                 } else {
-                    let piece_bytes = divide_evenly(byte_count, self.plan.parts[part_index].stripe_bytes_max as usize);
+                    let is_long = byte_count > DATA_FRAGMENT_COUNT_MAX * FRAGMENT_BYTES_TARGET.get_value() as usize;
+                    let stripe_bytes_max =
+                        self.plan.parts[part_index].stripe_bytes_max * if is_long { LONG_FRAGMENT_FACTOR } else { 1 };
+                    let piece_bytes = divide_evenly(byte_count, stripe_bytes_max as usize);
                     let pieces = split_buffers(parts, piece_bytes);
                     let slices = pieces.iter().map(|piece| self.append_buffers(part_index, piece)).collect();
                     PlannedMutation::StripedValue { key: key.clone(), checksum, slices }

@@ -22,7 +22,9 @@ const OVERLAP_BYTES_MAX: usize = 3 << 20;
 const HOSTS_PER_OVERLAP: usize = 5;
 /// A disk gets no grant while its charged bytes exceed the window by this many transfers.
 const DISK_EXTRA_COUNT: usize = 8;
-const WINDOW_BYTES_MAX: usize = 64 << 20;
+/// Each transfer spends some milliseconds in the queues of its two processes, whatever its length.
+const WINDOW_COUNT_MAX: usize = 256;
+const WINDOW_BYTES_MAX: usize = 128 << 20;
 /// Unanswered grants grow the window only to this many transfers, because their peers may all resume at once.
 const IDLE_GROWTH_COUNT_MAX: usize = 4;
 const GROWTH_DIVISOR: usize = 4;
@@ -182,7 +184,7 @@ impl CongestionWindow {
         let window_bytes_max = if are_transfers_slow {
             OVERLAP_BYTES_MAX.min(self.overlap_count_max * self.get_transfer_bytes())
         } else {
-            WINDOW_BYTES_MAX
+            WINDOW_BYTES_MAX.min(WINDOW_COUNT_MAX * self.get_transfer_bytes())
         };
         let is_overcommitted = window_bytes > IDLE_GROWTH_COUNT_MAX * self.get_transfer_bytes()
             && round.late_count * LATE_DIVISOR > round.sample_count;
