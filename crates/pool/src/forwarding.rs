@@ -129,7 +129,9 @@ pub(crate) async fn fetch_map(node: &Arc<Node>, version: MapVersion) -> Result<A
     let fetch = async {
         sleep(MAP_FETCH_DELAY).await;
         // The old map may name a failed relay. After an error, the map can still arrive from another server.
-        let _ = node.map_fetches.join_round(|()| (), |()| call_leader(node, LeaderRequest::Synchronize)).await;
+        let owned_node = node.clone();
+        let run_round = |()| async move { call_leader(&owned_node, LeaderRequest::Synchronize).await };
+        let _ = node.map_fetches.join_round(|()| (), run_round).await;
         std::future::pending::<()>().await
     };
     tokio::select! {

@@ -11,10 +11,8 @@ use std::time::Duration;
 use epochstore_protocol::{
     Error, PoolMap, PoolReply, PoolRequest, Result, ServerId, Threshold, Ticket, define_threshold,
 };
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Caller;
@@ -47,15 +45,13 @@ pub(crate) enum MergeableRequest {
     DrawClientIndexes(u32),
 }
 
-/// A count of client indexes, and the receiver of the first.
-type IndexDraw = (u32, oneshot::Sender<u32>);
-
 #[derive(Default)]
 pub(crate) struct Relay {
-    synchronization: Coalescer,
-    horizon_advances: Coalescer<HorizonLimits>,
-    ticket_draws: Coalescer,
-    index_draws: Coalescer<Vec<IndexDraw>>,
+    synchronization: Coalescer<(), u32>,
+    horizon_advances: Coalescer<HorizonLimits, u32>,
+    ticket_draws: Coalescer<(), u32>,
+    /// From the total count of client indexes to the first.
+    index_draws: Coalescer<u32, u32>,
     highest_ticket: Mutex<Ticket>,
     last_release: Mutex<Option<Release>>,
 }
@@ -82,27 +78,15 @@ impl Relay {
     }
 
     /// Returns the first of `count` indexes. Concurrent callers divide the range that one call of `draw_total` returns.
-    async fn draw_client_indexes<F: Future<Output = Result<u32>>>(
+    async fn draw_client_indexes<F: Future<Output = Result<u32>> + Send>(
         &self,
         count: u32,
-        draw_total: impl Fn(u32) -> F,
+        draw_total: impl FnOnce(u32) -> F + Send + 'static,
     ) -> Result<u32> {
-        let run_round = |draws: Vec<IndexDraw>| {
-            draw_total(draws.iter().map(|draw| draw.0).fold(0, u32::wrapping_add)).map_ok(|mut index| {
-                for (count, sender) in draws {
-                    let _ = sender.send(index);
-                    index = index.wrapping_add(count);
-                }
-            })
-        };
-        loop {
-            let (sender, mut receiver) = oneshot::channel();
-            self.index_draws.join_round(|draws| draws.push((count, sender)), run_round).await?;
-            // The draw is lost if it was in another caller's round that failed.
-            if let Ok(index) = receiver.try_recv() {
-                return Ok(index);
-            }
-        }
+        let mut offset = 0;
+        let add_count = |total: &mut u32| offset = std::mem::replace(total, total.wrapping_add(count));
+        let first_index = self.index_draws.join_round(add_count, draw_total).await?;
+        Ok(first_index.wrapping_add(offset))
     }
 
     /// Returns when to pass on a request. A child that is the only active one is not delayed.
@@ -122,20 +106,19 @@ impl Relay {
 /// Returns once the leader has executed `request` in a round that started after this call, and the view has its update.
 /// The result is the first of the client indexes that `request` draws, or 0.
 pub(crate) async fn merge_request(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
-    let (relay, send_request) = (&node.relay, |request| send_to_parent(node, request).map_ok(drop));
+    let (relay, node) = (&node.relay, node.clone());
+    let send_request = move |request| async move { send_to_parent(&node, request).await };
     match request {
-        MergeableRequest::Synchronize => relay.synchronization.join_round(|()| (), |()| send_request(request)).await?,
-        MergeableRequest::DrawTicket => relay.ticket_draws.join_round(|()| (), |()| send_request(request)).await?,
+        MergeableRequest::Synchronize => relay.synchronization.join_round(|()| (), |()| send_request(request)).await,
+        MergeableRequest::DrawTicket => relay.ticket_draws.join_round(|()| (), |()| send_request(request)).await,
         MergeableRequest::AdvanceHorizons(limits) => {
             let run_round = |batch| send_request(MergeableRequest::AdvanceHorizons(batch));
-            relay.horizon_advances.join_round(|batch| batch.add_limits(&limits), run_round).await?
+            relay.horizon_advances.join_round(|batch| batch.add_limits(&limits), run_round).await
         }
         MergeableRequest::DrawClientIndexes(count) => {
-            let draw_total = |total_count| send_to_parent(node, MergeableRequest::DrawClientIndexes(total_count));
-            return relay.draw_client_indexes(count, draw_total).await;
+            relay.draw_client_indexes(count, |total| send_request(MergeableRequest::DrawClientIndexes(total))).await
         }
     }
-    Ok(0)
 }
 
 /// Answers `PeerRequest::Relay`.
@@ -259,9 +242,8 @@ mod tests {
 
     #[tokio::test]
     async fn concurrent_draws_get_consecutive_ranges_and_survive_a_failed_round() {
-        let (relay, leader) = (Relay::default(), &Mutex::new((0, u32::MAX - 1)));
-        let draw_total = |count| async move {
-            tokio::task::yield_now().await;
+        let (relay, leader) = (Relay::default(), Arc::new(Mutex::new((0, u32::MAX - 1))));
+        let draw_total = async move |count| {
             let (round_count, next_index) = &mut *leader.lock();
             *round_count += 1;
             if *round_count == 2 {
@@ -269,8 +251,14 @@ mod tests {
             }
             Ok(std::mem::replace(next_index, next_index.wrapping_add(count)))
         };
-        let draws = [1, 2, 3, 4, 5].map(|count| relay.draw_client_indexes(count, draw_total));
-        let indexes = futures::future::join_all(draws).await;
+        let mut indexes = Vec::new();
+        for counts in [&[1][..], &[2], &[3, 4, 5]] {
+            let draws = counts.iter().map(|&count| {
+                let draw_total = draw_total.clone();
+                relay.draw_client_indexes(count, move |total| async move { draw_total(total).await })
+            });
+            indexes.extend(futures::future::join_all(draws).await);
+        }
         assert_eq!(indexes, [Ok(u32::MAX - 1), Err(Error::Aborted), Ok(u32::MAX), Ok(2), Ok(6)]);
     }
 

@@ -139,6 +139,7 @@ impl Session {
             false => Request::Pool(request),
         };
         let mut retrier = Retrier::new(self, "a pool service request");
+        retrier.is_forwarded = true;
         let mut may_be_applied = false;
         let mut failed_contact = None;
         let error = loop {

@@ -109,6 +109,8 @@ pub(crate) struct Retrier<'a> {
     queue_duration: Duration,
     /// When the last repetition of the attempt began.
     retry_time: Option<Instant>,
+    /// Whether `Unavailable` means that a server has waited for another, and so counts like an unanswered attempt.
+    pub is_forwarded: bool,
     _activity: Activity<'a>,
 }
 
@@ -125,6 +127,7 @@ impl<'a> Retrier<'a> {
             attempt_start: None,
             queue_duration: Duration::ZERO,
             retry_time: None,
+            is_forwarded: false,
             _activity: session.begin_activity(),
         }
     }
@@ -183,9 +186,9 @@ impl<'a> Retrier<'a> {
         let shared = &*self.session.shared;
         let required_version = if let Error::StaleMap { current } = error { current } else { MapVersion(0) };
         if is_transient(&error) {
-            let is_same_map = shared.maps.get_version() == attempt_version;
+            let is_verdict = !self.is_forwarded && shared.maps.get_version() == attempt_version;
             self.count_attempt(
-                matches!(error, Error::GroupNotReady { .. }) || is_same_map && matches!(error, Error::Unavailable(_)),
+                matches!(error, Error::GroupNotReady { .. }) || is_verdict && matches!(error, Error::Unavailable(_)),
             );
         }
         // An unrelated new map must not replace the cause in the timeout error.

@@ -1,6 +1,7 @@
 //! Merges the `AdvanceHorizon` requests of all groups into few log entries.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{Catalog, ContainerId, Epoch, PoolRequest, Result};
@@ -62,7 +63,7 @@ impl HorizonQueue {
 }
 
 impl Leader {
-    pub(super) async fn advance_horizons(&self, mut limits: HorizonLimits) -> Result<()> {
+    pub(super) async fn advance_horizons(self: &Arc<Self>, mut limits: HorizonLimits) -> Result<()> {
         for (container, ..) in Vec::from_iter(limits.iter_limits().filter(|&(.., is_urgent)| is_urgent)) {
             self.release_abandoned_pins(container).await?;
         }
@@ -81,7 +82,8 @@ impl Leader {
                 .into_iter()
                 .for_each(|(container, limit, is_urgent)| batch.add_limit(container, limit, is_urgent));
         };
-        self.horizons.rounds.join_round(add_limits, |batch| self.commit_limits(batch)).await
+        let leader = self.clone();
+        self.horizons.rounds.join_round(add_limits, |batch| async move { leader.commit_limits(batch).await }).await
     }
 
     async fn commit_limits(&self, limits: HorizonLimits) -> Result<()> {

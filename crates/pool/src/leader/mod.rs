@@ -134,7 +134,7 @@ impl Leader {
         );
     }
 
-    pub async fn handle_request(&self, node: &Arc<Node>, request: LeaderRequest) -> Result<Bytes> {
+    pub async fn handle_request(self: &Arc<Self>, node: &Arc<Node>, request: LeaderRequest) -> Result<Bytes> {
         Ok(match request {
             LeaderRequest::Execute(caller, request) => {
                 encode_reply(&self.execute_request(node, caller, request, None).await?)
@@ -254,8 +254,9 @@ impl Leader {
 
     /// Returns once a quorum has confirmed this leader after the call, and the state includes all earlier commits.
     async fn confirm_leadership(&self) -> Result<()> {
-        let run_round = |()| async {
-            self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(convert_raft_error)
+        let raft = self.raft.clone();
+        let run_round = |()| async move {
+            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(convert_raft_error)
         };
         self.confirmation.join_round(|()| (), run_round).await
     }

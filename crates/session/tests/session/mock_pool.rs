@@ -73,6 +73,8 @@ pub struct PoolState {
     pub minority: Option<(Vec<ServerId>, Arc<PoolMap>)>,
     /// Its leader refuses each request after more than a second.
     pub unserved_group: Option<GroupId>,
+    /// Every request for a ticket fails after a delay.
+    pub is_pool_service_overloaded: bool,
     pub is_credential_revoked: bool,
     pub unreachable_reports: Vec<(ServerId, bool)>,
     pub bad_fragment_reports: Vec<FragmentId>,
@@ -115,6 +117,12 @@ impl PoolState {
             }
             Request::Fragment { map_version, .. } | Request::Group { map_version, .. } if map_version < map.version => {
                 Err(Error::StaleMap { current: map.version })
+            }
+            Request::Pool(PoolRequest::DrawTicket) if self.is_pool_service_overloaded => {
+                return drop(tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(1100)).await;
+                    responder.send(Err(Error::Unavailable("the pool service did not answer".into())));
+                }));
             }
             Request::Group { group, .. } if self.unserved_group == Some(group) => {
                 return drop(tokio::spawn(async move {
@@ -388,6 +396,7 @@ impl MockPool {
             isolated_contact: None,
             minority: None,
             unserved_group: None,
+            is_pool_service_overloaded: false,
             is_credential_revoked: false,
             unreachable_reports: Vec::new(),
             bad_fragment_reports: Vec::new(),

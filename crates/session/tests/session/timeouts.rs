@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, GroupId, GroupReply, GroupRequest, Request, Result, ServerId};
+use epochstore_protocol::{Error, GroupId, GroupReply, GroupRequest, PoolRequest, Request, Result, ServerId};
 use epochstore_session::{Session, SessionOptions};
 use tokio::time::sleep;
 
@@ -101,6 +101,32 @@ async fn queue_time_between_two_failures_does_not_add_up_to_a_timeout() {
         pool.lock_state().unserved_group = None;
     };
     tokio::join!(measure_call(&pool, &session, LATE_ANSWER_DELAY), replace_leader).0.0.unwrap();
+}
+
+#[tokio::test]
+async fn an_overloaded_pool_service_has_one_timeout_unless_other_requests_wait_in_queues() {
+    let draw_ticket = async |delay| {
+        let (pool, session) = start_pool().await;
+        pool.lock_state().is_pool_service_overloaded = true;
+        let leader = get_leader(&pool, 0);
+        let call_late_group = async || -> Infallible {
+            loop {
+                pool.pause_server(leader);
+                let resume_leader = async {
+                    sleep(delay).await;
+                    pool.resume_server(leader);
+                };
+                tokio::join!(call_group(&session, 0), resume_leader).0.unwrap();
+                pool.lock_state().is_pool_service_overloaded = session.get_active_time() < 2 * TIMEOUT;
+            }
+        };
+        tokio::select! {
+            result = session.call_pool(PoolRequest::DrawTicket) => result,
+            never = call_late_group() => match never {},
+        }
+    };
+    let results = tokio::join!(draw_ticket(Duration::from_millis(50)), draw_ticket(LATE_ANSWER_DELAY));
+    assert!(matches!(results, (Err(Error::Unavailable(_)), Ok(_))), "{results:?}");
 }
 
 #[tokio::test]
