@@ -65,6 +65,18 @@ highest possible ticket without a request. That covers the first process's commi
 An explicit flush or close still needs one: the program may let another rank overwrite afterwards, and the two share no group.
 [writer-streams](writer-streams.md) has the alternatives. A leader lease would save the quorum round, but the order would then depend on clocks.
 
+No design can omit that request. If ranks A and B contact no common server, the pool receives the same messages whether A's flush precedes B's put, or
+B's flush precedes A's put. Only clocks could tell those apart. These variants were rejected on paper:
+
+| variant | objection |
+|---|---|
+| Return from the flush, and draw afterwards | The other rank's later put can get the lower ticket, which is a wrong answer. |
+| Draw only for overlapping puts | A rank does not know the others' regions, and the commit learns of an overlap too late. |
+| Flush without a ticket if none arrives, and refuse the commit if such pieces overlap others | It needs a new kind of piece and exact overlaps at the commit, which needs the pool service anyway. |
+| A group's leader issues the tickets | One late rack stops that as well, and a group needs all four replicas where the pool service needs three of five. |
+
+Instead, [a late leader is replaced](late-servers.md), and [overload only delays a ticket](bugs/pool/cancelled-rounds.md). A flush still fails if the pool service has no quorum for its timeout.
+
 ## Round trips
 
 A beginning that follows the job's own commit no longer reads the last beginning before its conditional put, nor lists the incremental

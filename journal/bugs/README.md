@@ -198,6 +198,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 ## pool
 
 - [adjacent-drains-stop-writes](pool/adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
+- [cancelled-rounds](pool/cancelled-rounds.md): After one stall, no flush got a ticket again.
 - [client-clock-step](pool/client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [copied-configuration-evicts-server](pool/copied-configuration-evicts-server.md): A copied configuration ended a healthy server.
 - [epochs-ahead-of-clocks](pool/epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.

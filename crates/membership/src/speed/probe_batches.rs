@@ -10,8 +10,10 @@ use epochstore_protocol::ServerId;
 
 use super::quartiles::compute_quartiles;
 
-const BATCH_COUNT_MAX: usize = 32;
+/// A loss is that of the latest batches.
+const LOSS_BATCH_COUNT: usize = 32;
 const ROUND_TRIP_COUNT: usize = 7;
+/// Only this bounds the table. A bound on the count would discard the answers of a late server, which then probes most often.
 const BATCH_LIFETIME: Duration = Duration::from_secs(2);
 /// A batch is complete this long after its last answer.
 const SETTLE_DELAY: Duration = Duration::from_millis(30);
@@ -48,9 +50,6 @@ impl ProbeBatchTable {
     /// Returns the id of a new batch of up to 8 probes.
     pub fn begin_batch(&mut self, now: Duration, peer: ServerId, length: u8) -> u64 {
         assert!(u32::from(length) <= u8::BITS, "length={length} exceeds the answer mask");
-        if self.batches.len() == BATCH_COUNT_MAX {
-            self.batches.pop_front();
-        }
         self.next_id += 1;
         let id = self.next_id;
         self.batches.push_back(ProbeBatch {
@@ -88,12 +87,12 @@ impl ProbeBatchTable {
 
     /// Omits the worst quarter of the peers, so that the result is a loss of this server's own link.
     pub fn compute_own_loss(&self, now: Duration) -> Loss {
-        self.compute_loss(now, BATCH_COUNT_MAX, |peer_count| peer_count * 3 / 4)
+        self.compute_loss(now, LOSS_BATCH_COUNT, |peer_count| peer_count * 3 / 4)
     }
 
     /// Is more recent and omits less, so that a congestion of all links shows here before it does in the own loss.
     pub fn compute_reference_loss(&self, now: Duration) -> Loss {
-        self.compute_loss(now, BATCH_COUNT_MAX / 3, |peer_count| peer_count.saturating_sub(1))
+        self.compute_loss(now, LOSS_BATCH_COUNT / 3, |peer_count| peer_count.saturating_sub(1))
     }
 
     fn compute_loss(&self, now: Duration, batch_count: usize, count_retained_peers: fn(usize) -> usize) -> Loss {

@@ -249,3 +249,26 @@ fn first_test_is_delayed_twice_as_long_after_each_recurrence() {
         history.record_recovery(now);
     }
 }
+
+#[test]
+fn server_whose_answers_take_up_to_the_threshold_of_lateness_finds_itself_slow() {
+    let mut peer = SpeedState::default();
+    (0..5).for_each(|step| _ = peer.add_sample(STEP * step, ServerCounters::default(), Some(BUSY.timer_delay)));
+    for round_trip in [300, 900, 1200].map(Duration::from_millis) {
+        let (mut state, mut answers, mut now) = (SpeedState::default(), Vec::new(), Duration::ZERO);
+        let mut peers = (0..SERVER_COUNT as u32).map(ServerId).cycle();
+        while state.get_server_evidence().is_none() {
+            assert!(now < Duration::from_secs(8), "round_trip={round_trip:?}");
+            state.extend_activity(now);
+            let (plan, _) = state.add_sample(now, ServerCounters::default(), Some(BUSY.timer_delay));
+            for peer in peers.by_ref().take(plan.peer_count) {
+                answers.push((now + round_trip, state.begin_batch(now, peer, plan.batch_length), plan.batch_length));
+            }
+            now += SAMPLE_INTERVALS[usize::from(plan.has_suspicion())];
+            for (time, batch_id, length) in answers.extract_if(.., |(time, ..)| *time <= now) {
+                (0..length)
+                    .for_each(|index| state.record_answer(time, batch_id, index, Duration::ZERO, peer.get_summary()));
+            }
+        }
+    }
+}
