@@ -56,4 +56,16 @@ My guess was that siblings had been dropped from the measurement; adding them wi
 | `late_rack_fails_checkpoint`: the slowest checkpoint with the leader's rack, and with another | 40 to 108 s, or failed; 25 s | 6.6 s; 6.0 s |
 | `late_replicas_block_groups`: the slowest write | failed after 30 s | 2.9 s |
 
+A sweep with the same checkpoints, one run each, for 40 s. No healthy server was marked down or slow:
+
+| delay | the slowest checkpoint |
+|---|---|
+| sudden, 2 or 10 s, one or two racks | 1.4 to 1.9 s |
+| gradual, to 1.3 or 10 s, one or two racks | 5.8 to 6.4 s |
+| gradual, to 0.5 to 1 s: the rack is marked slow | 5.5 to 12.5 s |
+| gradual, to 3 s, three racks with the leader's | failed, probably because three of the five voters were late |
+
+At 0.9 s, checkpoints first took up to 50 s. A server that suspected itself probed so often that its table of 32 batches forgot each before the answer arrived,
+which ended the suspicion. The table is now bounded by age alone. Lowering the threshold to 0.5 s instead would have marked slow links down.
+
 So a late rack still costs more than a dead one, by the 3 to 4 s of its measurement, and by the delay before it reaches 1 s.
