@@ -23,6 +23,7 @@ SUBCOMMANDS = {
     "python": ("languages.python_and_rust", "the Python binding beside the Rust client"),
     "pool": ("pool.lifecycle", "a pool's start, snapshots, rebuild and idle cost"),
     "rebuild": ("pool.rebuild", "rebuild on an idle pool, under small reads and under writers"),
+    "maintenance": ("pool.maintenance", "the stop of a rack, with and without `pool maintain`"),
     "checkpoint-cost": ("pool.checkpoint_cost", "CPU time of a small checkpoint in a shared pool"),
     "soak": ("soak.command", "long runs of aggregation, full pools and damage"),
     "replay": ("replay.command", "trace replays on byte arrays, also on Ceph"),

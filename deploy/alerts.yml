@@ -9,23 +9,33 @@ groups:
         annotations:
           summary: "Some groups of {{ $labels.job }} have no leader that Prometheus can scrape. Run `epochstore status`."
       - alert: EpochstoreNoRedundancyLeft
-        expr: min by (job) (epochstore_spare_fragments_min) == 0
+        # A stop for maintenance alone is planned.
+        expr: >-
+          min by (job) (epochstore_spare_fragments_min
+            unless (epochstore_deferred_stripes > 0 and epochstore_degraded_stripes == epochstore_deferred_stripes)) == 0
         labels: {severity: critical}
         annotations:
           summary: "A stripe of {{ $labels.job }} cannot lose another fragment. Do not stop another server."
       - alert: EpochstoreServersDown
-        expr: max by (job) (epochstore_servers_down) > 0
+        expr: max by (job) (epochstore_servers_down - epochstore_maintenance_servers_down) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers of {{ $labels.job }} are down. Repair or exclude them."
+      - alert: EpochstoreMaintenanceExpiring
+        expr: max by (job) (epochstore_maintenance_remaining_seconds and epochstore_maintenance_servers_down > 0) < 900
+        labels: {severity: warning}
+        annotations:
+          summary: "The stopped servers of {{ $labels.job }} are rebuilt in {{ $value | humanizeDuration }}. Start them, or repeat `epochstore pool maintain`."
       - alert: EpochstoreDiskFailed
         expr: epochstore_target_failed == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs without {{ $labels.directory }}. Replace the disk."
       - alert: EpochstoreServerNotScraped
-        expr: up{job=~"epochstore.*"} == 0
+        expr: >-
+          up{job=~"epochstore.*"} == 0
+          unless on (job) count by (job) (up == 0) <= max by (job) (epochstore_maintenance_servers_down)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -38,7 +48,7 @@ groups:
           summary: "{{ $labels.instance }} runs but has not joined its pool. Read its log."
       - alert: EpochstoreRebuildStalled
         expr: >-
-          sum by (job) (epochstore_degraded_stripes) > 0
+          sum by (job) (epochstore_degraded_stripes - epochstore_deferred_stripes) > 0
           and sum by (job) (rate(epochstore_rebuilt_stripes_total[10m])) == 0
         for: 15m
         labels: {severity: critical}

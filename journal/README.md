@@ -87,6 +87,7 @@ current ones.
 ## The pool
 
 - [placement](placement.md): an even load with about one group per server.
+- [maintenance-windows](maintenance-windows.md): the stop of a rack without a stall and without a rebuild.
 - [placement-table](placement-table.md): rows in the pool map, balanced by weight as the hardware changes.
 - [pool-service](pool-service.md): Raft, voter replacement, and voters with old disks.
 - [pool-leader-load](pool-leader-load.md): merging lookups along a tree, so that the leader does not hear from every server.

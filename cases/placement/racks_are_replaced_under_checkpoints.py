@@ -7,30 +7,13 @@ Promises: OP6, OP26, FM1. Kind: a documented procedure, with failures within the
 
 import os
 import signal
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
 
-from rack_support import RackPool, wait_for_status
-from support import IS_CONTROL, MIB, assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
+from rack_support import CHECKPOINT_BYTES, RackPool, run_checkpoints, wait_for_status
+from support import IS_CONTROL, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 TIMEOUT_SECONDS = 900
 RACK_COUNT, RACK_SIZE = int(os.environ.get("CASE_RACK_COUNT", "10")), 4
 RACKS_PER_STEP = int(os.environ.get("CASE_RACKS_PER_STEP", "5"))
-CHECKPOINT_BYTES = 8 * MIB
-
-
-def run_job(pool, stop_event):
-    """Return the duration of each checkpoint with its verification."""
-    run, durations = pool.open_run(), []
-    while not stop_event.is_set():
-        start_time, step = time.monotonic(), len(durations) + 1
-        write_checkpoint(run, step, CHECKPOINT_BYTES)
-        verify_checkpoint(run, step)
-        if step == 1:
-            run.set_retention(3)
-        durations.append(time.monotonic() - start_time)
-    return durations
 
 
 def replace_racks(pool, servers, racks):
@@ -54,17 +37,10 @@ def replace_racks(pool, servers, racks):
 def check_behaviour(pool):
     servers = RackPool(pool).create_pool([index // RACK_SIZE for index in range(RACK_COUNT * RACK_SIZE)])
     write_checkpoint(pool.open_run("stored"), 1, 4 * CHECKPOINT_BYTES)
-    stop_event = threading.Event()
-    with ThreadPoolExecutor(1) as executor:
-        job = executor.submit(run_job, pool, stop_event)
-        try:
-            for rack in range(0, 0 if IS_CONTROL else RACK_COUNT, RACKS_PER_STEP):
-                replace_racks(pool, servers, range(rack, min(rack + RACKS_PER_STEP, RACK_COUNT)))
-            pool.run_command("wait", "--all-up", "--timeout", 120)
-        finally:
-            stop_event.set()
-        with assert_success("the job"):
-            durations = job.result()
+    with run_checkpoints(pool) as durations:
+        for rack in range(0, 0 if IS_CONTROL else RACK_COUNT, RACKS_PER_STEP):
+            replace_racks(pool, servers, range(rack, min(rack + RACKS_PER_STEP, RACK_COUNT)))
+        pool.run_command("wait", "--all-up", "--timeout", 120)
     verify_checkpoint(pool.open_run("stored"), 1)
     status = wait_for_status(
         pool, lambda status: status["health"] == "healthy" and status["tolerated_domain_failure_count"] >= 1

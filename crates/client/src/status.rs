@@ -25,7 +25,7 @@ use self::health::{assess_health, describe_imbalance, list_problems};
 pub use self::space::Space;
 use self::times::describe_time_offset;
 use crate::support::reject_reply;
-use crate::{Error, Pool, Result};
+use crate::{Error, MaintenanceSummary, Pool, Result};
 
 /// A server or pool service that takes longer to report its status counts as unresponsive.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,8 +53,10 @@ pub struct PoolStatus {
     pub down_servers: Vec<ServerId>,
     /// The servers that are `Up` or `Draining` but did not answer.
     pub unresponsive_servers: Vec<ServerId>,
-    /// The servers that are slow in the map.
+    /// The servers that are slow in the map, and not in maintenance.
     pub slow_servers: Vec<ServerId>,
+    /// The maintenance window, if there is one.
+    pub maintenance: Option<MaintenanceSummary>,
     /// The servers that are kept `Down`, or are about to be marked so, because their links have repeated outages.
     pub flapping_servers: Vec<ServerId>,
     /// Count of `Up` servers that answered under another map version, or that precede the pool service's.
@@ -81,6 +83,8 @@ pub struct PoolStatus {
     pub stripe_count: u64,
     /// Count of stripes that lack a fragment.
     pub degraded_stripe_count: u64,
+    /// Count of the degraded stripes that are not rebuilt, because they lack only servers that are stopped for maintenance.
+    pub deferred_stripe_count: u64,
     /// Whether a stripe lacks more fragments than it has parities.
     pub has_unreadable_stripes: bool,
     /// The names of the containers of which a group has lost its index in an accepted loss.
@@ -180,7 +184,8 @@ pub struct ServerSummary {
     pub address: String,
     /// Its fault domain.
     pub fault_domain: String,
-    /// Its state in the map. `SlowBackup` is reported as `Slow`, and `Recovered` and `Returning` as `Up`.
+    /// Its state in the map. `SlowBackup` is reported as `Slow`. `Recovered`, `Returning` and a running server in
+    /// maintenance are reported as `Up`.
     pub state: ServerState,
     /// Why it is slow, if it is and has answered.
     pub slow_evidence: Option<SlowEvidence>,
@@ -230,7 +235,9 @@ impl Pool {
         let placement =
             session.wait_for_map(reports.iter().map(|report| report.map_version).fold(map.version, Ord::max)).await?;
         let mut status = aggregate_status(&placement, &reports, service?, &records?.unwrap_or_default());
-        status.problems.extend(times?.and_then(describe_time_offset));
+        let times = times?;
+        status.maintenance = MaintenanceSummary::from_map(placement.get_map(), times.map(|times| times.pool_time));
+        status.problems.extend(times.and_then(describe_time_offset));
         status.health = assess_health(&status);
         Ok(status)
     }
@@ -278,7 +285,11 @@ fn aggregate_status(
         pool_id: map.parameters.pool.to_string(),
         map_version: map.version.0,
         group_count: map.parameters.group_count.into(),
-        slow_servers: map.iter_servers().map(|(id, _)| id).filter(|&id| map.is_slow(id)).collect(),
+        slow_servers: map
+            .iter_servers()
+            .map(|(id, _)| id)
+            .filter(|&id| map.is_slow(id) && !map.is_in_maintenance(id))
+            .collect(),
         available_bytes: TargetSpace::sum_available_bytes(reports.iter().flat_map(|report| &report.target_spaces)),
         ..PoolStatus::default()
     };
@@ -311,6 +322,7 @@ fn aggregate_status(
             address: entry.address.clone(),
             fault_domain: entry.fault_domain.clone(),
             state: match entry.state {
+                state if state.is_up() && map.is_in_maintenance(id) => ServerState::Up,
                 ServerState::SlowBackup => ServerState::Slow,
                 ServerState::Recovered | ServerState::Returning => ServerState::Up,
                 state => state,
@@ -380,6 +392,11 @@ fn aggregate_status(
 }
 
 impl PoolStatus {
+    /// Returns the count of the degraded stripes that rebuild has to repair.
+    pub fn count_failure_degraded_stripes(&self) -> u64 {
+        self.degraded_stripe_count.saturating_sub(self.deferred_stripe_count)
+    }
+
     fn add_server_counters(&mut self, report: &ServerStatus) {
         self.stored_bytes += report.storage.stored_bytes;
         self.used_bytes += report.storage.used_bytes;
@@ -411,6 +428,7 @@ impl PoolStatus {
         for group in groups {
             self.last_epoch = self.last_epoch.max(group.last_epoch);
             self.degraded_stripe_count += group.degraded_stripe_count;
+            self.deferred_stripe_count += group.deferred_stripe_count;
             self.misplaced_stripe_count += group.misplaced_stripe_count;
             self.unverified_holder_count += u64::from(group.unverified_holder_count);
             self.pending_delete_count += group.pending_delete_count;
@@ -431,7 +449,7 @@ impl PoolStatus {
         self.index_entry_count = self.containers.iter().map(|space| space.index_entry_count).sum();
         self.stripe_count = self.containers.iter().map(|space| space.stripe_count).sum();
         self.live_bytes = self.containers.iter().map(|space| space.live_bytes).sum();
-        let remaining_count = self.degraded_stripe_count + self.misplaced_stripe_count;
+        let remaining_count = self.count_failure_degraded_stripes() + self.misplaced_stripe_count;
         self.rebuild_seconds_remaining = (remaining_count > 0 && self.rebuilt_stripes_per_second > 0)
             .then(|| remaining_count as f64 / self.rebuilt_stripes_per_second as f64);
     }

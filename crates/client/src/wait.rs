@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochstore_protocol::{Epoch, GroupId, Request, VOTER_COUNT};
 use tokio::time::{Instant, sleep};
 
+use crate::maintenance_window::describe_ending_window;
 use crate::support::RetryTimer;
 use crate::{ContainerSpace, Error, Pool, PoolStatus, Result};
 
@@ -77,7 +78,7 @@ impl Pool {
         self.poll_status(get_remaining_time(), find_obstacle).await
     }
 
-    async fn poll_status(
+    pub(crate) async fn poll_status(
         &self,
         timeout: Duration,
         mut find_obstacle: impl FnMut(&PoolStatus) -> Option<String>,
@@ -99,7 +100,7 @@ impl Pool {
     }
 }
 
-fn find_serving_obstacle(status: &PoolStatus) -> Option<String> {
+pub(crate) fn find_serving_obstacle(status: &PoolStatus) -> Option<String> {
     if let Some(server) = status.unresponsive_servers.first() {
         return Some(format!("{} servers do not answer, first server {server}", status.unresponsive_servers.len()));
     }
@@ -112,7 +113,7 @@ fn find_serving_obstacle(status: &PoolStatus) -> Option<String> {
     ])
 }
 
-fn describe_first_count<const LENGTH: usize>(counts: [(u64, &str); LENGTH]) -> Option<String> {
+pub(crate) fn describe_first_count<const LENGTH: usize>(counts: [(u64, &str); LENGTH]) -> Option<String> {
     counts.into_iter().find(|(count, _)| *count > 0).map(|(count, description)| format!("{count} {description}"))
 }
 
@@ -138,7 +139,7 @@ impl AwaitedWork {
     /// Records `status`, and describes what is still awaited.
     fn find_obstacle(&mut self, status: &PoolStatus, clock: Epoch, now: Instant) -> Option<String> {
         let rebuild_obstacle = describe_first_count([
-            (status.degraded_stripe_count, "stripes are degraded"),
+            (status.count_failure_degraded_stripes(), "stripes are degraded"),
             (status.misplaced_stripe_count, "stripes are misplaced"),
             (status.unverified_holder_count, "fragment inventories are unverified"),
         ]);
@@ -148,6 +149,11 @@ impl AwaitedWork {
         });
         let rebuild_obstacle =
             rebuild_obstacle.or_else(|| status.is_rebalancing.then(|| "the placement table is being balanced".into()));
+        let deferred_count =
+            (status.deferred_stripe_count, "stripes lack fragments of servers that are stopped for maintenance");
+        let rebuild_obstacle = rebuild_obstacle
+            .or_else(|| describe_first_count([deferred_count]))
+            .or_else(|| describe_ending_window(status));
         if self.map_version != status.map_version || rebuild_obstacle.is_some() {
             (self.map_version, self.stable_start_time) = (status.map_version, now);
         }

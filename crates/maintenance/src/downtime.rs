@@ -54,7 +54,8 @@ impl DowntimeTable {
         let is_start_unknown = std::mem::replace(&mut self.map_version, map.version) == MapVersion::default();
         let delay = Duration::from_secs(stored_bytes / BYTES_PER_DELAY_SECOND).min(DELAY_MAX);
         for (server, entry) in map.iter_servers() {
-            let is_down = entry.state == ServerState::Down && entry.has_started();
+            // The delay of a server that is stopped for maintenance starts when its window ends.
+            let is_down = entry.state == ServerState::Down && entry.has_started() && !map.is_in_maintenance(server);
             if is_down == self.get_rebuild_time(server).is_some() {
                 continue;
             }

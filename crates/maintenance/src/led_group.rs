@@ -89,9 +89,14 @@ impl GroupServers {
         &self.placement.get_layout(self.group).members
     }
 
-    /// Iterates over the servers that are no members, and had fragments when this was created.
+    /// Iterates over the former members that had fragments when this was created.
     pub fn iter_former_members(&self) -> impl Iterator<Item = ServerId> {
-        self.servers.iter().copied().filter(|server| !self.get_members().contains(server))
+        self.servers.iter().copied().filter(|&server| self.is_former_member(server))
+    }
+
+    /// Returns whether the fragments of `holder` must move. A server that is stopped for maintenance keeps its own.
+    pub fn is_former_member(&self, holder: ServerId) -> bool {
+        !self.get_members().contains(&holder) && !self.placement.get_map().is_stopped_for_maintenance(holder)
     }
 
     /// Returns the reachable servers whose current instance has not been compared with the index.

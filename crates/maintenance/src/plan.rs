@@ -8,7 +8,7 @@ use epochstore_protocol::{
 /// The work that gives a stripe full redundancy on the group's members.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RepairPlan {
-    /// Every fragment is intact on a member.
+    /// Every fragment is intact on a member, or on a server that is stopped for maintenance.
     Healthy,
     /// Store these fragments, then log the relocations.
     Move(Vec<FragmentMove>),
@@ -33,6 +33,18 @@ pub fn count_unreadable_fragments(map: &PoolMap, holders: &[ServerId], damaged_h
     holders.iter().filter(|&&holder| !is_readable(map, holder, damaged_holders)).count()
 }
 
+/// Returns whether the fragment of `holder` stays there although it is unreadable, until its maintenance window ends.
+pub(crate) fn is_deferred(map: &PoolMap, holder: ServerId, damaged_holders: &[ServerId]) -> bool {
+    map.is_stopped_for_maintenance(holder) && !damaged_holders.contains(&holder)
+}
+
+/// Returns whether a stripe lacks a fragment for another cause than a maintenance window.
+pub(crate) fn has_failed_holder(map: &PoolMap, holders: &[ServerId], damaged_holders: &[ServerId]) -> bool {
+    holders
+        .iter()
+        .any(|&holder| !is_readable(map, holder, damaged_holders) && !is_deferred(map, holder, damaged_holders))
+}
+
 /// Plans the repair of a stripe of `group`. `damaged_holders` are known to have no intact copy of their fragment.
 pub fn plan_repair(
     placement: &Placement,
@@ -53,6 +65,7 @@ pub fn plan_repair(
     for (index, &holder) in (0..).zip(&stripe.holders) {
         let destination = match layout.members.contains(&holder) {
             true if is_readable(map, holder, damaged_holders) => continue,
+            false if is_deferred(map, holder, damaged_holders) => continue,
             true if is_usable(&holder) => Some(holder),
             _ => {
                 let others = Vec::from_iter(holders.iter().copied().filter(|&other| other != holder));

@@ -25,7 +25,7 @@ use crate::damage_reports::forward_reports;
 use crate::dispatch::{Dispatcher, ORDER_COUNT_MAX};
 use crate::downtime::update_downtimes;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{RepairPlan, count_unreadable_fragments, is_reachable, is_readable, plan_repair};
+use crate::plan::{RepairPlan, count_unreadable_fragments, has_failed_holder, is_reachable, is_readable, plan_repair};
 use crate::rewrite::rewrite_stripe;
 use crate::throttle::WorkClass;
 use crate::verify::{check_reports, verify_holders};
@@ -130,10 +130,13 @@ impl<'a> Rebuild<'a> {
             let delays = self.list_delays(start_time);
             let count_unreadable =
                 |holders: &[_]| count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
-            let is_critical = |list: &HolderList| count_unreadable(&list.holders) == list.parity_count.into();
+            let is_critical = |HolderList { holders, parity_count, .. }: &HolderList| {
+                count_unreadable(holders) == usize::from(*parity_count)
+                    && has_failed_holder(self.servers.placement.get_map(), holders, &[])
+            };
             let is_due = |HolderList { holders, parity_count, .. }: &HolderList| {
                 count_unreadable(holders) <= usize::from(*parity_count)
-                    && holders.iter().any(|holder| !self.servers.get_members().contains(holder))
+                    && holders.iter().any(|&holder| self.servers.is_former_member(holder))
                     && delays.iter().all(|(_, server)| !holders.contains(server))
             };
             let outcome = (self.relocate_stripes(WorkClass::Critical, is_critical).await)

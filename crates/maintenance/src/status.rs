@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{count_unreadable_fragments, is_reachable, is_readable};
+use crate::plan::{count_unreadable_fragments, has_failed_holder, is_reachable, is_readable};
 
 /// The time over which the rebuild rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -97,7 +97,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     status.rebuild_obstacle = damage.describe_obstacle();
     drop(damage);
 
-    count_damaged_stripes(context, &led_group, &placement, &mut status)?;
+    let damaged_deferred_count = count_damaged_stripes(context, &led_group, &placement, &mut status)?;
     context
         .read_group(group, |view| {
             (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
@@ -106,6 +106,9 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             for (container, &HolderList { ref holders, parity_count, stripe_count }) in view.index.iter_holder_lists() {
                 status.holders.extend(holders.iter());
                 record_redundancy(&mut status, &placement, (container, holders, parity_count), &[], stripe_count);
+                if count_unreadable_fragments(map, holders, &[]) > 0 && !has_failed_holder(map, holders, &[]) {
+                    status.deferred_stripe_count += stripe_count;
+                }
                 if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {
                     status.misplaced_stripe_count += stripe_count;
                 }
@@ -121,6 +124,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             }
         })
         .ok()?;
+    status.deferred_stripe_count = status.deferred_stripe_count.saturating_sub(damaged_deferred_count);
     // A member on which the index names no fragment can lack none.
     status.unverified_holder_count +=
         unverified.iter().flatten().filter(|holder| status.holders.contains(&holder.server)).count() as u32;
@@ -137,16 +141,17 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
 }
 
 /// Counts the stripes that are degraded only by damage records. The holder lists account for the others.
+/// Returns the count of the damaged stripes that those lists show as deferred.
 fn count_damaged_stripes(
     context: &Context,
     group: &LedGroup,
     placement: &Placement,
     status: &mut GroupStatus,
-) -> Option<()> {
-    let (mut after, mut all_damaged_holders) = (None, BTreeSet::new());
+) -> Option<u64> {
+    let (mut after, mut all_damaged_holders, mut damaged_deferred_count) = (None, BTreeSet::new(), 0);
     loop {
         let page = group.damage.lock().list_damaged_stripes(after);
-        let Some((last_key, _)) = page.last() else { return Some(()) };
+        let Some((last_key, _)) = page.last() else { return Some(damaged_deferred_count) };
         after = Some(*last_key);
         let count_page = |view: LeaderView<'_>| {
             for ((container, stripe), damaged_holders) in &page {
@@ -154,6 +159,9 @@ fn count_damaged_stripes(
                 let is_uncounted = count_unreadable_fragments(placement.get_map(), &stripe.holders, &[]) == 0;
                 let stripes = (*container, &stripe.holders[..], stripe.shape.parity_count);
                 record_redundancy(status, placement, stripes, damaged_holders, u64::from(is_uncounted));
+                if !is_uncounted && !has_failed_holder(placement.get_map(), &stripe.holders, &[]) {
+                    damaged_deferred_count += 1;
+                }
                 all_damaged_holders.extend(
                     damaged_holders.iter().copied().filter(|&holder| is_reachable(placement.get_map(), holder)),
                 );

@@ -19,7 +19,7 @@ pub struct GroupLayout {
     pub(crate) substitution: Option<Substitution>,
 }
 
-/// The part of a layout that exists only while a regular member is slow or has recovered.
+/// The part of a layout that exists only while a regular member is slow, has recovered or is stopped for maintenance.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Substitution {
     pub regular_member_count: usize,
@@ -92,6 +92,12 @@ impl GroupLayout {
                 holders[index] = substitute;
             }
             index += 1;
+        }
+        // Only the slots of servers that are stopped for maintenance remain.
+        while holders.len() < width.min(self.get_stripe_width_max())
+            && let Some(substitute) = self.choose_substitute(stripe, &holders)
+        {
+            holders.push(substitute);
         }
         holders.into_iter()
     }

@@ -149,15 +149,18 @@ impl Placement {
 
     /// Returns the most members of `group` that one fault domain has. No new stripe has more holders in one.
     pub fn count_members_per_domain(&self, group: GroupId) -> usize {
-        let members = self.find_layout(group).map(GroupLayout::get_regular_members).unwrap_or_default();
-        self.get_table().get_domains().count_in_largest_domain(members)
+        let members = self.find_layout(group).map(|_| self.get_table().list_slot_servers(group, &self.map));
+        self.get_table().get_domains().count_in_largest_domain(&members.unwrap_or_default())
     }
 
-    /// Compares the slots of the servers that are up with their weights.
+    /// Compares the slots of the servers that are up or in maintenance with their weights.
     pub fn compute_balance(&self) -> Balance {
-        let rows =
-            (0..self.map.parameters.group_count).map(|group| self.get_layout(GroupId(group)).get_regular_members());
-        Balance::new(&self.map, self.get_table().get_domains(), &Vec::from_iter(rows))
+        Balance::new(&self.map, self.get_table().get_domains(), &self.list_slot_rows())
+    }
+
+    fn list_slot_rows(&self) -> Vec<Vec<ServerId>> {
+        let groups = (0..self.map.parameters.group_count).map(GroupId);
+        groups.map(|group| self.get_table().list_slot_servers(group, &self.map)).collect()
     }
 
     fn get_table(&self) -> &PreferenceTable {

@@ -165,18 +165,23 @@ impl PreferenceTable {
 
     pub(crate) fn compute_layout(&self, group: GroupId, map: &PoolMap) -> GroupLayout {
         let is_up = |server: &ServerId| map.servers[server.0 as usize].state.is_up();
-        let (row, slots) = (self.get_row(group), self.fill_slots(group, map));
-        let members = Vec::from_iter(slots.into_iter().flatten());
+        let (row, members) = (self.get_row(group), self.list_slot_servers(group, map));
         let spares = members.iter().copied().filter(|member| !row.members.contains(member));
-        let ranked = row.iter_ranked_members().filter(is_up).chain(spares).collect();
+        let ranked = row.iter_ranked_members().chain(spares).filter(is_up).collect();
         let mut layout = GroupLayout::new(members, choose_replicas(map, ranked));
         add_substitutes(&mut layout, map, &self.domains, self.iter_spares(group, &[]));
         layout
     }
 
+    /// Returns the regular members of `group`, and in their slots the servers that are stopped for maintenance.
+    pub(crate) fn list_slot_servers(&self, group: GroupId, map: &PoolMap) -> Vec<ServerId> {
+        self.fill_slots(group, map).into_iter().flatten().collect()
+    }
+
     /// Returns the server in the slot of each member of the row. Servers that a short row does not have yet follow.
+    /// A server that is stopped for maintenance counts as up.
     pub(crate) fn fill_slots(&self, group: GroupId, map: &PoolMap) -> Vec<Option<ServerId>> {
-        let is_up = |server: ServerId| map.servers[server.0 as usize].state.is_up();
+        let is_up = |server: ServerId| map.keeps_slots(server);
         let row = self.get_row(group);
         let mut slots = Vec::from_iter(row.members.iter().map(|&member| is_up(member).then_some(member)));
         if self.table.is_some() {

@@ -239,14 +239,14 @@ fn complete_replicas(row: &mut TableRow, preferred: &[ServerId]) {
 
 /// Moves spares from the servers that are above the tolerated level. A lower imbalance is not worth a map version.
 fn balance_spares(map: &PoolMap, limits: DomainLimits, rows: &mut Vec<TableRow>) {
-    let is_up = |server: ServerId| map.servers[server.0 as usize].state.is_up();
-    if rows.iter().all(|row| row.members.iter().copied().all(is_up)) {
+    let keeps_slots = |server: ServerId| map.keeps_slots(server);
+    if rows.iter().all(|row| row.members.iter().copied().all(keeps_slots)) {
         return;
     }
     let placement = Placement::new(Arc::new(apply_change(map, &create_change(map, limits, rows.clone()))));
     let preferences = placement.get_table();
     *rows = list_rows(placement.get_map(), preferences);
-    let weights = list_weights(map, is_up);
+    let weights = list_weights(map, keeps_slots);
     let shares = Shares::new(&weights, preferences.get_domains(), rows.len(), MEMBER_COUNT_MAX);
     let get_cost = |group: usize, server| {
         let group_id = GroupId(group as u16);
@@ -261,8 +261,7 @@ fn balance_spares(map: &PoolMap, limits: DomainLimits, rows: &mut Vec<TableRow>)
             MoveCost::Free
         }
     };
-    let layouts = (0..map.parameters.group_count).map(|group| placement.get_layout(GroupId(group)));
-    let members = Vec::from_iter(layouts.map(|layout| layout.get_regular_members().to_vec()));
+    let members = placement.list_slot_rows();
     let limit = shares.choose_domain_limit(limits.member_count_max.into()).max(limits.member_count_max.into());
     let tolerated_level = shares.compute_tolerated_level();
     let balance_rows =

@@ -133,8 +133,8 @@ pub struct Balance {
 }
 
 impl Balance {
-    pub(crate) fn new(map: &PoolMap, domains: &FaultDomains, rows: &[&[ServerId]]) -> Self {
-        let weights = list_weights(map, |server| map.servers[server.0 as usize].state.is_up());
+    pub(crate) fn new(map: &PoolMap, domains: &FaultDomains, rows: &[Vec<ServerId>]) -> Self {
+        let weights = list_weights(map, |server| map.keeps_slots(server));
         let shares = Shares::new(&weights, domains, rows.len(), rows.first().map_or(0, |row| row.len()));
         let group_counts = shares.count_loads(rows);
         let get_level = |server: &ServerId| shares.compute_level(*server, group_counts[server.0 as usize]);

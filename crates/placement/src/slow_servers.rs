@@ -25,38 +25,40 @@ pub(crate) fn choose_replicas(map: &PoolMap, mut ranked: Vec<ServerId>) -> Vec<S
     ranked
 }
 
-/// Appends the first of `spares` to the members, if the state of a regular member calls for substitutes.
+/// Appends the first of `spares` to the members, if the state of a regular member calls for substitutes. Removes the
+/// members that are stopped for maintenance, whose new fragments then go to the substitutes too.
 pub(crate) fn add_substitutes(
     layout: &mut GroupLayout,
     map: &PoolMap,
     domains: &FaultDomains,
     spares: impl Iterator<Item = ServerId>,
 ) {
-    let members = &mut layout.members;
-    if !members.iter().any(|&member| get_state(map, member).has_substitutes()) {
+    let (members, is_up) = (&mut layout.members, |server: &ServerId| get_state(map, *server).is_up());
+    if members.iter().all(|member| is_up(member) && !get_state(map, *member).has_substitutes()) {
         return;
     }
-    let regular_member_count = members.len();
+    let (slot_count, regular_member_count) = (members.len(), members.iter().copied().filter(is_up).count());
     let domain_holder_count_max = members.iter().map(|&member| domains.count_in_domain(members, member)).max();
-    // The list does not depend on which servers are slow, so a change of speed ends no membership.
-    for spare in spares.filter(|&spare| get_state(map, spare).is_up()) {
-        if members.len() == regular_member_count + SUBSTITUTE_COUNT_MAX {
+    // The list does not depend on which servers are slow or stopped for maintenance, so neither ends another's membership.
+    for spare in spares.filter(|&spare| map.keeps_slots(spare)) {
+        if members.len() == slot_count + SUBSTITUTE_COUNT_MAX {
             break;
         } else if !members.contains(&spare) {
             members.push(spare);
         }
     }
+    members.retain(is_up);
     let mut substitution = Substitution {
         regular_member_count,
         avoided_members: members.iter().copied().filter(|&member| map.is_slow(member)).collect(),
         domains: members.iter().map(|&member| domains.get_domain(member)).collect(),
         domain_holder_count_max: domain_holder_count_max.unwrap_or(1),
-        stripe_width_max: regular_member_count,
+        stripe_width_max: slot_count,
     };
     layout.substitution = Some(substitution.clone());
     // Every order of the candidates fills each fault domain equally far, so one stripe shows the width of all.
     let stripe = StripeId { generation: Generation(0), client: 0, sequence: 0 };
-    substitution.stripe_width_max = layout.choose_holders(stripe, regular_member_count).count();
+    substitution.stripe_width_max = layout.choose_holders(stripe, slot_count).count();
     layout.substitution = Some(substitution);
     if let Cow::Owned(adapted) = layout.adapt_to_parity_count(PARITY_COUNT_MIN as u8) {
         *layout = adapted;

@@ -18,7 +18,7 @@ use crate::datagram::{Body, Probe, send_datagram};
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
-use crate::{Caller, PoolState};
+use crate::{PoolState, Sender};
 
 /// Upper bound of the connections that are open at once.
 const INSPECTION_COUNT_MAX: usize = 128;
@@ -48,7 +48,12 @@ pub struct DirectoryHistory {
     pub ancestors: Vec<(MapVersion, u64)>,
 }
 
-pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group_count: u16) -> Result<PoolReply> {
+pub(crate) async fn format_pool(
+    node: &Arc<Node>,
+    sender: Sender,
+    servers: Vec<NewServer>,
+    group_count: u16,
+) -> Result<PoolReply> {
     let addresses: Vec<_> = servers.iter().map(|server| server.address.clone()).collect();
     let request = PoolRequest::Format { servers, group_count };
     PoolState::new(node.options.credential.claims.pool).execute_request(Duration::ZERO, &request)?;
@@ -67,7 +72,7 @@ pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group
         send_datagram(node, &member, Body::LeaderQuery);
         node.detector.set_contact(member);
     }
-    call_leader(node, LeaderRequest::Execute(Caller::SERVER, request)).await
+    call_leader(node, LeaderRequest::Execute(sender, request)).await
 }
 
 /// Returns `None` only if every server has answered, because a silent one may hold an existing pool.

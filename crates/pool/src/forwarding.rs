@@ -20,7 +20,7 @@ use crate::raft::recover_service;
 use crate::registration::store_changes;
 use crate::relay::{MergeableRequest, PARENT_TIMEOUT, merge_request};
 use crate::state::{VersionedCatalog, validate_label, validate_name};
-use crate::{Caller, detector, format};
+use crate::{Caller, PoolState, Sender, detector, format};
 
 /// How long a missing map may take to arrive from other servers before the leader is asked.
 const MAP_FETCH_DELAY: Duration = Duration::from_millis(20);
@@ -28,7 +28,7 @@ const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn execute_request(
     node: &Arc<Node>,
-    caller: Caller,
+    sender: Sender,
     request: PoolRequest,
     attempt: Option<UpdateAttempt>,
 ) -> Result<PoolReply> {
@@ -45,10 +45,16 @@ pub(crate) async fn execute_request(
         }
         _ => {}
     }
+    let caller = sender.caller;
     match request {
-        PoolRequest::Format { servers, group_count } => format::format_pool(node, servers, group_count).await,
-        PoolRequest::Recover { lost_servers, is_loss_accepted } => {
-            recover_service(node, &lost_servers, is_loss_accepted).await.map(|()| PoolReply::Done)
+        PoolRequest::Format { servers, group_count } => format::format_pool(node, sender, servers, group_count).await,
+        PoolRequest::Recover { ref lost_servers, is_loss_accepted } => {
+            recover_service(node, lost_servers, is_loss_accepted).await?;
+            // A recovery is no request in the log, so the server that has coordinated it writes the record.
+            let record = PoolState::new(node.options.credential.claims.pool).describe_request(sender, &request);
+            let time = node.timekeeper.clock.estimate_wall_time().unwrap_or_else(epochstore_protocol::get_unix_time);
+            record.expect("a recovery has a record").write_to_log(None, time.as_secs());
+            Ok(PoolReply::Done)
         }
         PoolRequest::ReportUnreachable { instance, is_refused } => {
             detector::handle_report(node, instance, is_refused);
@@ -80,8 +86,8 @@ pub(crate) async fn execute_request(
             run_merged(node, MergeableRequest::DrawClientIndexes(count)).await.map(PoolReply::ClientIndex)
         }
         request => match attempt {
-            Some(attempt) => call_leader(node, LeaderRequest::ExecuteAttempt(caller, request, attempt)).await,
-            None => call_leader(node, LeaderRequest::Execute(caller, request)).await,
+            Some(attempt) => call_leader(node, LeaderRequest::ExecuteAttempt(sender, request, attempt)).await,
+            None => call_leader(node, LeaderRequest::Execute(sender, request)).await,
         },
     }
 }

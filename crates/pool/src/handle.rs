@@ -19,7 +19,7 @@ use crate::directory::{NodeDirectory, read_move_count};
 use crate::node::{Node, run_with_timeout};
 use crate::raft::{LOG_FILE_NAME, Voter};
 use crate::speed::{SpeedSource, monitor_speed};
-use crate::{Caller, DirectoryHistory, StoredData, forwarding, registration, repeated_message};
+use crate::{DirectoryHistory, Sender, StoredData, forwarding, registration, repeated_message};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
 /// Each hung device can keep three.
@@ -249,17 +249,17 @@ impl PoolNode {
     /// Executes a request at the pool service's leader, within a bounded time. Both watches include its effect when it
     /// returns. After `Unavailable`, repeat the request with the same token.
     pub async fn execute_request(&self, request: PoolRequest) -> Result<PoolReply> {
-        self.execute_request_as(Caller::SERVER, request, None).await
+        self.execute_request_as(Sender::SERVER, request, None).await
     }
 
-    /// Like [`Self::execute_request`], for a request that `caller` sent.
+    /// Like [`Self::execute_request`], for a request of `sender`.
     pub async fn execute_request_as(
         &self,
-        caller: Caller,
+        sender: Sender,
         request: PoolRequest,
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
-        self.run_task(|node| async move { forwarding::execute_request(&node, caller, request, attempt).await }).await
+        self.run_task(|node| async move { forwarding::execute_request(&node, sender, request, attempt).await }).await
     }
 
     /// Returns the usage of the catalog's bounds if this server leads the pool service, and otherwise nothing.

@@ -37,5 +37,5 @@ pub use format::{DirectoryHistory, StoredData};
 pub use handle::{PoolNode, PoolNodeOptions};
 pub use repeated_message::REPEATED_MESSAGE_BYTES_MAX;
 pub use speed::SpeedSource;
-pub use state::{Caller, LossScope, MembershipChange, PoolState};
+pub use state::{Caller, LossScope, MembershipChange, PoolState, Sender};
 pub use upgrade::wait_for_pool_upgrade;

@@ -11,7 +11,7 @@ use epochstore_transport::{Connector, Payload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Caller;
+use crate::Sender;
 use crate::detector::PaddedPing;
 use crate::leader::HorizonLimits;
 use crate::raft::{LogId, RecoveryPlan, VoterId, VoterRequest};
@@ -64,7 +64,7 @@ pub(crate) enum PeerRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LeaderRequest {
     /// Answered by `PoolReply`.
-    Execute(Caller, PoolRequest),
+    Execute(Sender, PoolRequest),
     /// Makes the response's update include every change that completed before the request. Answered by `()`.
     Synchronize,
     /// Answered by `()`.
@@ -78,7 +78,7 @@ pub(crate) enum LeaderRequest {
     /// Lets each group adopt a log that is shorter than it has reported. Answered by `()`.
     ForgetLogPositions(crate::LossScope),
     /// Like `Execute`, but refused after a later attempt.
-    ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
+    ExecuteAttempt(Sender, PoolRequest, UpdateAttempt),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

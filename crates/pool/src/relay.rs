@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use crate::Caller;
+use crate::Sender;
 use crate::coalescer::Coalescer;
 use crate::leader::HorizonLimits;
 use crate::leader_call::call_leader;
@@ -173,7 +173,7 @@ async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<u
             return call_leader(node, LeaderRequest::AdvanceHorizons(limits)).await.map(|()| 0);
         }
     };
-    match call_leader(node, LeaderRequest::Execute(Caller::SERVER, request)).await? {
+    match call_leader(node, LeaderRequest::Execute(Sender::SERVER, request)).await? {
         PoolReply::Ticket(ticket) => {
             node.relay.record_ticket(ticket);
             Ok(0)

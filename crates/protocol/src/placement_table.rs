@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, MapVersion, Result, ServerId};
+use crate::{Error, GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, MaintenanceWindow, MapVersion, Result, ServerId};
 
 /// A server's share of the groups relative to other servers, in hundredths. The default is 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -120,6 +120,8 @@ pub struct PlacementTable {
     domain_limits: DomainLimits,
     rows: BTreeMap<GroupId, (MapVersion, Arc<TableRow>)>,
     weights: BTreeMap<ServerId, (MapVersion, Weight)>,
+    /// Every delta has it.
+    pub maintenance_window: Option<MaintenanceWindow>,
 }
 
 impl PlacementTable {
@@ -165,6 +167,7 @@ impl PlacementTable {
         Self {
             rows: rows.map(|(group, entry)| (*group, entry.clone())).collect(),
             weights: weights.map(|(server, entry)| (*server, *entry)).collect(),
+            maintenance_window: self.maintenance_window.clone(),
             ..*self
         }
     }
@@ -174,9 +177,14 @@ impl PlacementTable {
         let Some(mut table) = table.filter(|table| table.first_version == delta.first_version).cloned() else {
             return Arc::new(delta.clone());
         };
-        if !delta.rows.is_empty() || !delta.weights.is_empty() || delta.domain_limits != table.domain_limits {
+        if !delta.rows.is_empty()
+            || !delta.weights.is_empty()
+            || delta.domain_limits != table.domain_limits
+            || delta.maintenance_window != table.maintenance_window
+        {
             let table = Arc::make_mut(&mut table);
             table.domain_limits = delta.domain_limits;
+            table.maintenance_window.clone_from(&delta.maintenance_window);
             table.rows.extend(delta.rows.clone());
             table.weights.extend(delta.weights.clone());
         }
@@ -184,6 +192,12 @@ impl PlacementTable {
     }
 
     pub(crate) fn validate_rows(&self, group_count: u16, server_count: usize) -> Result<()> {
+        let last_server = self.maintenance_window.as_ref().and_then(|window| window.servers.last());
+        if let Some(server) = last_server.filter(|server| server.0 as usize >= server_count) {
+            return Err(Error::Malformed(format!(
+                "server {server} is in maintenance in a map with server_count={server_count}"
+            )));
+        }
         match self.rows.iter().find(|(group, (_, row))| group.0 >= group_count || !row.is_valid(server_count)) {
             Some((group, (_, row))) => Err(Error::Malformed(format!(
                 "group {group} has {row:?} in a map with group_count={group_count} and server_count={server_count}"

@@ -333,6 +333,10 @@ pub enum PoolRequest {
     },
     /// Gives the servers a weight, to which the pool service then balances their groups. Answered by `Done`.
     SetWeight(Vec<ServerId>, crate::Weight),
+    /// Begins a maintenance window of this duration for servers of one fault domain, or moves the end of theirs. Answered by `Done`.
+    BeginMaintenance(Vec<ServerId>, Duration),
+    /// Ends the servers' maintenance window. Answered by `Done`, also if there is none.
+    EndMaintenance(Vec<ServerId>),
 }
 
 /// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.

@@ -146,6 +146,8 @@ pub struct GroupStatus {
     pub last_epoch: Epoch,
     /// Count of stripes with a fragment that is missing or on an unreachable server.
     pub degraded_stripe_count: u64,
+    /// Count of the degraded stripes that lack only fragments of servers that are stopped for maintenance.
+    pub deferred_stripe_count: u64,
     /// Count of stripes with a readable fragment on a server that is not a member.
     pub misplaced_stripe_count: u64,
     /// The most fragments that any one stripe lacks.

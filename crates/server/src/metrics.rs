@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Catalog, DeviceState, DeviceStatus, GroupStatus, PARITY_COUNT_MAX, PoolMap, ServerState, ServerStatus,
+    Catalog, DeviceState, DeviceStatus, GroupStatus, PARITY_COUNT_MAX, PoolMap, ServerId, ServerState, ServerStatus,
     StorageStatus,
 };
 use hyper::header::CONTENT_TYPE;
@@ -65,7 +65,8 @@ fn build_response(path: &str, service: &ServerService) -> Response<String> {
 fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMap)>) -> prometheus::Result<String> {
     let registry = Registry::new_custom(Some("epochstore".to_owned()), None)?;
     let registered = ("registered", "Whether this process has joined the pool.", f64::from(state.is_some()));
-    let metrics = state.map(|(status, map)| list_metrics(status, map)).unwrap_or_default();
+    let pool_time = service.get_data_plane().map(|plane| plane.view.node.get_clock().get_time()).unwrap_or_default();
+    let metrics = state.map(|(status, map)| list_metrics(status, map, pool_time)).unwrap_or_default();
     let requests = [
         ("requests_total", "Requests received from clients and servers.", &service.request_count),
         ("pool_service_requests_total", "Requests received for the pool service.", &service.pool_request_count),
@@ -201,11 +202,18 @@ fn compute_catalog_usage_ratio(service: &ServerService) -> f64 {
 }
 
 /// Returns the name, help text and value of each metric.
-fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'static str, f64)> {
+fn list_metrics(status: &ServerStatus, map: &PoolMap, pool_time: Duration) -> Vec<(&'static str, &'static str, f64)> {
     let ServerStatus { storage, maintenance, groups, .. } = status;
-    let count_servers =
-        |is_counted: fn(ServerState) -> bool| map.servers.iter().filter(|entry| is_counted(entry.state)).count() as u64;
     let sum_groups = |get_value: fn(&GroupStatus) -> u64| groups.iter().map(get_value).sum::<u64>();
+    let count_servers = |is_counted: &dyn Fn(ServerId, ServerState) -> bool| {
+        map.iter_servers().filter(|(server, entry)| is_counted(*server, entry.state)).count() as u64
+    };
+    let slow_count = count_servers(&|server, state| state.is_slow() && !map.is_in_maintenance(server));
+    let maintained_count = count_servers(&|server, _| map.is_in_maintenance(server));
+    let stopped_count = count_servers(&|server, _| map.is_stopped_for_maintenance(server));
+    let window = map.get_maintenance_window().filter(|window| !window.is_ending);
+    let window_seconds = window.map_or(0, |window| window.end_time.saturating_sub(pool_time).as_secs());
+    let deferred_count = sum_groups(|group| group.deferred_stripe_count);
     let entry_count = sum_groups(|group| group.containers.iter().map(|usage| usage.index_entry_count).sum());
     let degraded_count = sum_groups(|group| group.degraded_stripe_count);
     let misplaced_count = sum_groups(|group| group.misplaced_stripe_count);
@@ -215,13 +223,16 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
         tolerances.map(|tolerance| tolerance.server_count.into()).fold(PARITY_COUNT_MAX as u64, u64::min);
     let integers = [
         ("map_version", "Version of this server's pool map.", map.version.0),
-        ("servers_up", "Servers that are up in this server's map.", count_servers(ServerState::is_up)),
-        ("servers_slow", "Servers that are up but slow in this server's map.", count_servers(ServerState::is_slow)),
+        ("servers_up", "Servers that are up in this server's map.", count_servers(&|_, state| state.is_up())),
+        ("servers_slow", "Servers that are up but slow in this server's map.", slow_count),
         (
             "servers_down",
             "Servers that are down in this server's map.",
-            count_servers(|state| state == ServerState::Down),
+            count_servers(&|_, state| state == ServerState::Down),
         ),
+        ("maintenance_servers", "Servers in the maintenance window of this server's map.", maintained_count),
+        ("maintenance_servers_down", "Those of them that are down.", stopped_count),
+        ("maintenance_remaining_seconds", "Time until the maintenance window expires, or 0.", window_seconds),
         ("pool_groups", "Groups in the pool.", u64::from(map.parameters.group_count)),
         ("served_groups", "Groups that this server leads and serves.", groups.len() as u64),
         ("index_entries", "Index entries of the served groups.", entry_count),
@@ -230,6 +241,7 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
         ("log_bytes", "Bytes of the images and logs of index replicas.", storage.log_bytes),
         ("full_targets", "Targets that refuse new data for lack of space.", storage.full_target_count.into()),
         ("degraded_stripes", "Stripes of the served groups that lack a fragment.", degraded_count),
+        ("deferred_stripes", "Those that lack only servers that are stopped for maintenance.", deferred_count),
         ("misplaced_stripes", "Stripes of the served groups with a fragment on a non-member.", misplaced_count),
         ("missing_fragments_max", "The most fragments that one stripe of the served groups lacks.", missing_count_max),
         ("spare_fragments_min", "The fewest further fragments that one such stripe can lose.", spare_count_min),

@@ -12,6 +12,6 @@ mod scenario;
 pub use cluster::{Backup, CONTAINER, Cluster, ClusterOptions, Counters, Disk, HostConfigurator, Notification, Server};
 #[cfg(feature = "scenarios")]
 pub use scenario::{
-    DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, LIVE_DEVICE_FAULT_SEEDS, Report, TABLE_SEEDS,
+    DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, LIVE_DEVICE_FAULT_SEEDS, MAINTENANCE_SEEDS, Report, TABLE_SEEDS,
     TINY_THRESHOLD_SEEDS, Violation, run_scenario,
 };

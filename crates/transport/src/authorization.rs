@@ -125,6 +125,8 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         | PoolRequest::Drain(_)
         | PoolRequest::Exclude(_)
         | PoolRequest::Reintegrate(_)
+        | PoolRequest::BeginMaintenance(..)
+        | PoolRequest::EndMaintenance(_)
         | PoolRequest::SetWeight(..) => ("changing the pool's servers", Right::Administer),
         PoolRequest::GetServiceStatus => ("reading the pool service's status", Right::Administer),
         PoolRequest::ReportUnreachable { .. } => ("reporting an unreachable server", Right::Connect),

@@ -271,6 +271,8 @@ pub struct Responder {
     deferral: Option<OwnedSemaphorePermit>,
     /// The administrator credential that derived the sender's, and whose revocation also ends that.
     pub issuer: Option<CredentialId>,
+    /// The remote address of the sender's connection.
+    pub peer_address: Option<std::net::IpAddr>,
     pub(crate) arrival_time: Instant,
     /// Whose share of the link the reply uses.
     pub(crate) container: Option<ContainerId>,
@@ -289,7 +291,16 @@ impl Responder {
 
     fn with_charge(request_id: u64, charge: Option<Charge>, deferral: Option<OwnedSemaphorePermit>) -> Self {
         let arrival_time = Instant::now();
-        Self { request_id, charge, deferral, issuer: None, arrival_time, container: None, observer: None }
+        Self {
+            request_id,
+            charge,
+            deferral,
+            issuer: None,
+            peer_address: None,
+            arrival_time,
+            container: None,
+            observer: None,
+        }
     }
 
     /// Returns a number that no other open connection has, or zero for a notification.

@@ -10,6 +10,7 @@ pub mod container;
 pub mod credential;
 pub mod demo;
 pub mod get;
+mod maintain;
 pub mod mount;
 pub mod pool;
 pub mod put;

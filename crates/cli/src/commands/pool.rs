@@ -9,9 +9,10 @@ use epochstore_client::{Pool, ServerId, Weight};
 use epochstore_local_cluster::{
     POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory, write_key_files,
 };
-use epochstore_protocol::SERVER_COUNT_MIN;
+use epochstore_protocol::{PoolMap, SERVER_COUNT_MIN};
 use epochstore_server::{ServerConfig, check_directory_syntax};
 
+use super::maintain;
 use super::unreadable::{list_unreadable, scrub_pool};
 use crate::context::Context;
 use crate::output::{format_list, print_line, print_table, start_spinner};
@@ -70,6 +71,8 @@ pub enum Command {
         #[command(flatten)]
         selection: ServerSelection,
     },
+    /// Let a fault domain stop for a time, without a stall and without a rebuild. Returns once it can stop
+    Maintain(maintain::Arguments),
     /// Verify everything that the servers store, and repair what is corrupt. Fails if data is unreadable
     Scrub,
     /// List the checkpoints, files and arrays that the pool knows to be unreadable, and fail if there are any
@@ -163,6 +166,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             let (pool, servers) = resolve_servers(context, selection).await?;
             Ok(pool.set_weight(servers, weight).await?)
         }
+        Command::Maintain(arguments) => maintain::run_command(context, arguments).await,
         Command::Recover { lost_servers, is_loss_accepted } => {
             recover_service(context, &join_server_lists(lost_servers), is_loss_accepted).await
         }
@@ -258,16 +262,25 @@ async fn resolve_servers(context: &Context, selection: ServerSelection) -> Resul
     let placement = pool.get_session().get_placement();
     let map = placement.get_map();
     let resolve = |text: &String| {
-        let by_id = text.parse().ok().map(ServerId).filter(|&server| map.get_server(server).is_some());
-        let server = by_id.or_else(|| map.find_server(text).map(|(server, _)| server));
-        server.with_context(|| format!("the pool has no server {text:?}; see `epochstore status --servers`"))
+        find_server(map, text)
+            .with_context(|| format!("the pool has no server {text:?}; see `epochstore status --servers`"))
     };
     let mut servers: Vec<_> = selection.servers.iter().map(resolve).collect::<Result<_>>()?;
     for name in &selection.fault_domains {
-        let members = map.iter_servers().filter(|(_, entry)| !name.is_empty() && entry.fault_domain == *name);
-        let members = Vec::from_iter(members.map(|(server, _)| server));
+        let members = list_domain_servers(map, name);
         ensure!(!members.is_empty(), "the pool has no fault domain {name:?}; see `epochstore status --servers`");
         servers.extend(members);
     }
     Ok((pool, servers))
+}
+
+/// Returns the server whose id or address is `text`.
+pub(super) fn find_server(map: &PoolMap, text: &str) -> Option<ServerId> {
+    let by_id = text.parse().ok().map(ServerId).filter(|&server| map.get_server(server).is_some());
+    by_id.or_else(|| map.find_server(text).map(|(server, _)| server))
+}
+
+pub(super) fn list_domain_servers(map: &PoolMap, name: &str) -> Vec<ServerId> {
+    let members = map.iter_servers().filter(|(_, entry)| !name.is_empty() && entry.fault_domain == name);
+    members.map(|(server, _)| server).collect()
 }

@@ -65,6 +65,7 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
         ("problems", (!status.problems.is_empty()).then(|| status.problems.join(&format!("\n{:14}", "")))),
         ("servers", Some(servers)),
         ("fault domains", describe_fault_domains(status)),
+        ("maintenance", describe_maintenance(status)),
         ("balance", describe_balance(status)),
         ("down", describe_servers(status, &status.down_servers)),
         ("unresponsive", describe_servers(status, &status.unresponsive_servers)),
@@ -136,6 +137,25 @@ fn describe_fault_domains(status: &PoolStatus) -> Option<String> {
     (named_count > 0).then(|| format!("{domain_count} up; {tolerance}"))
 }
 
+fn describe_maintenance(status: &PoolStatus) -> Option<String> {
+    let window = status.maintenance.as_ref()?;
+    let subject = match window.fault_domain.as_str() {
+        "" => format!("server {}", format_list(&window.servers)),
+        name => name.to_owned(),
+    };
+    if window.is_ending {
+        return Some(format!("{subject} is returning"));
+    }
+    let remaining_time = window.remaining_seconds.map(|seconds| HumanDuration(Duration::from_secs(seconds)));
+    let (stopped_count, server_count) = (window.stopped_servers.len(), window.servers.len());
+    let parts = [
+        Some(format!("{subject}, {stopped_count} of {server_count} servers stopped")),
+        remaining_time.map(|time| format!("expires in {time}")),
+        (status.deferred_stripe_count > 0).then(|| format!("{} stripes wait for them", status.deferred_stripe_count)),
+    ];
+    Some(Vec::from_iter(parts.into_iter().flatten()).join("; "))
+}
+
 fn describe_balance(status: &PoolStatus) -> Option<String> {
     let suffix = if status.is_rebalancing { "; rebalancing" } else { "" };
     (status.imbalance >= 1.005)
@@ -176,7 +196,8 @@ fn describe_servers(status: &PoolStatus, servers: &[ServerId]) -> Option<String>
 }
 
 fn describe_rebuild(status: &PoolStatus) -> Option<String> {
-    let PoolStatus { degraded_stripe_count, misplaced_stripe_count, rebuilt_stripes_per_second, .. } = *status;
+    let PoolStatus { misplaced_stripe_count, rebuilt_stripes_per_second, .. } = *status;
+    let degraded_stripe_count = status.count_failure_degraded_stripes();
     let remaining_time = status.rebuild_seconds_remaining.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     let rate =
         remaining_time.map(|time| format!("{rebuilt_stripes_per_second} stripes/s, {} remaining", HumanDuration(time)));

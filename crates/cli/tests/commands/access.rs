@@ -103,11 +103,14 @@ async fn credentials_are_listed_and_each_deletion_is_logged_with_its_credential(
         shell.get_text("credential revoke pool.toml --pool second.toml");
     }
     let expected_records = [
+        format!("format_pool subject=5 servers, 65 groups credential={first}"),
         format!("create_administrator_credential subject={first} credential={first}"),
+        format!("create_container container=storm credential={first}"),
         format!("create_read_write_credential container=storm subject={writer} credential={first}"),
         format!("create_read_only_credential container=storm subject={reader} credential={first}"),
         format!("create_administrator_credential subject={second} credential=server-key"),
         format!("delete_checkpoint container=storm subject={name} credential={writer} label=ocean"),
+        format!("create_snapshot container=storm subject=daily credential={first}"),
         format!("delete_snapshot container=storm subject=daily credential={first}"),
         format!("delete_container container=storm credential={first}"),
         format!("revoke_credential subject={first} credential={second} label=operations"),
@@ -116,7 +119,9 @@ async fn credentials_are_listed_and_each_deletion_is_logged_with_its_credential(
         let read_log = || std::fs::read_to_string(cluster.get_log_path(server_index)).unwrap().replace('"', "");
         wait_until("the voter has logged the revocation", || read_log().contains("revoke_credential"));
         let log = read_log();
-        let records = log.lines().filter_map(|line| line.split_once("audit action=")?.1.split(" log_index=").next());
+        let records = log
+            .lines()
+            .filter_map(|line| line.split_once("audit action=")?.1.split(" address=127.0.0.1 log_index=").next());
         assert_eq!(Vec::from_iter(records), expected_records);
     }
     shell.get_text("cluster stop --dir .");

@@ -2,7 +2,6 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
 use std::process::{Command, Stdio};
 
 use crate::support::{Shell, start_cluster, wait_until};
@@ -21,17 +20,17 @@ fn scrape_metrics(shell: &Shell, server_index: usize) -> String {
     response.split_once("\r\n\r\n").unwrap().1.to_owned()
 }
 
-/// Checks `input` with `promtool check SUBJECT`, if promtool is installed.
-fn check_with_promtool(subject: &str, input: &str) {
+/// Requires that promtool succeeds on `input`, if it is installed.
+fn run_promtool(arguments: &[&str], input: &str) {
     let mut command = Command::new("promtool");
-    command.args(["check", subject]).args((subject == "rules").then_some(Path::new("/dev/stdin")));
+    command.args(arguments);
     let mut child = match command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn() {
         Err(error) if error.kind() == ErrorKind::NotFound => return eprintln!("promtool is not installed"),
         result => result.unwrap(),
     };
     child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
     let output = child.wait_with_output().unwrap();
-    assert!(output.status.success(), "promtool check {subject}: {output:?}");
+    assert!(output.status.success(), "promtool {arguments:?}: {output:?}");
 }
 
 #[test]
@@ -52,8 +51,13 @@ fn metrics_are_valid_documented_and_cover_the_alert_rules() {
     for name in names {
         assert!(OPERATIONS_PAGE.contains(&format!("`{name}`")), "docs/operations/operations.md does not list {name}");
     }
-    scrapes.iter().for_each(|text| check_with_promtool("metrics", text));
-    check_with_promtool("rules", ALERT_RULES);
+    scrapes.iter().for_each(|text| run_promtool(&["check", "metrics"], text));
+    run_promtool(&["check", "rules", "/dev/stdin"], ALERT_RULES);
+}
+
+#[test]
+fn a_stop_for_maintenance_raises_no_alert_and_hides_no_further_failure() {
+    run_promtool(&["test", "rules", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/alert_tests.yml")], "");
 }
 
 #[test]

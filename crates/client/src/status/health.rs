@@ -20,7 +20,7 @@ pub enum Health {
     /// Nothing needs attention.
     #[default]
     Healthy,
-    /// Redundancy is complete, but a server is slow or [`PoolStatus::problems`] is not empty.
+    /// Redundancy is complete, but a server is slow or in maintenance, or [`PoolStatus::problems`] is not empty.
     Impaired,
     /// A server, a voter or a fragment is missing, but all data is readable.
     Degraded,
@@ -38,7 +38,7 @@ pub(super) fn assess_health(status: &PoolStatus) -> Health {
         || status.service_voters.len() < VOTER_COUNT
     {
         Health::Degraded
-    } else if !status.problems.is_empty() || !status.slow_servers.is_empty() {
+    } else if !status.problems.is_empty() || !status.slow_servers.is_empty() || status.maintenance.is_some() {
         Health::Impaired
     } else {
         Health::Healthy

@@ -17,7 +17,7 @@ use crate::detector::is_answering_pings;
 use crate::node::Node;
 use crate::raft::Operation;
 use crate::state::make_unformatted_error;
-use crate::{Caller, PoolState};
+use crate::{PoolState, Sender};
 
 /// How long a removal waits for the registration of servers that have just been added.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,7 +27,7 @@ impl Leader {
     pub(super) async fn change_servers(
         &self,
         node: &Arc<Node>,
-        caller: Caller,
+        sender: Sender,
         request: PoolRequest,
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
@@ -37,7 +37,7 @@ impl Leader {
             self.commit_operation(Operation::BeginAttempt(attempt)).await?;
         }
         // A change that timed out may still be in the log. This empty one is applied after it, and checks the caller.
-        self.commit_on_quorum(Operation::ExecuteAs(caller, PoolRequest::Exclude(Vec::new()))).await?;
+        self.commit_on_quorum(Operation::ExecuteAs(sender.caller, PoolRequest::Exclude(Vec::new()))).await?;
         if self.machine.read_state(|state| state.former_poll_sets.is_none()) {
             self.commit_on_quorum(Operation::TrackPollSets).await?;
         }
@@ -45,20 +45,25 @@ impl Leader {
             PoolRequest::Extend(servers) => self.check_extension(servers.clone(), Vec::new()).await?,
             PoolRequest::Reintegrate(servers) => self.check_extension(Vec::new(), servers.clone()).await?,
             PoolRequest::Drain(servers) => self.wait_for_remaining_servers(servers).await.map(|()| None)?,
+            PoolRequest::BeginMaintenance(servers, duration) => {
+                self.check_maintenance(node, servers, *duration).await.map(|()| None)?
+            }
             PoolRequest::Exclude(servers) => {
+                self.check_exclusion_during_maintenance(servers)?;
                 self.wait_for_remaining_servers(servers).await?;
                 self.wait_for_voter_replacement(node, servers, ServerState::Draining).await?;
-                let reply = self.exclude_servers(node, caller, servers.clone()).await?;
+                let reply = self.exclude_servers(node, sender, servers.clone()).await?;
                 drop(exclusive);
                 return self.wait_for_voter_replacement(node, servers, ServerState::Excluded).await.map(|()| reply);
             }
             _ => None,
         };
-        // Without a table, an added server would take its slots as in a pool of an earlier disk format.
-        if matches!(request, PoolRequest::Extend(_) | PoolRequest::SetWeight(..)) {
+        // Without a table, an added server would take its slots as in a pool of an earlier disk format. The table
+        // also stores weights and the maintenance window.
+        if matches!(request, PoolRequest::Extend(_) | PoolRequest::SetWeight(..) | PoolRequest::BeginMaintenance(..)) {
             self.create_table().await?;
         }
-        self.commit_operation(replacement.map_or(Operation::ExecuteAs(caller, request), Operation::ChangeServers)).await
+        self.commit_request(sender, request, None, replacement).await
     }
 
     pub(super) fn build_assigned_map(&self) -> Result<PoolMap> {

@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{PoolReply, Result, get_monotonic_time};
+use epochstore_protocol::{PoolReply, PoolRequest, Result, UpdateAttempt, get_monotonic_time, get_unix_time};
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
-use crate::PoolState;
-use crate::raft::{Command, LogId, Operation, convert_raft_error};
+use crate::raft::{Command, LogId, LoggedRequest, Operation, convert_raft_error};
+use crate::state::ServerChange;
+use crate::{PoolState, Sender};
 
 /// The minimum time between two entries that expire pins.
 pub(super) const EXPIRY_INTERVAL_MIN: Duration = Duration::from_millis(100);
@@ -42,9 +43,23 @@ impl Leader {
         Ok(reply)
     }
 
+    /// Commits a request that a server has received, or in its stead the `change` that the checks have made of it.
+    pub(super) async fn commit_request(
+        &self,
+        sender: Sender,
+        request: PoolRequest,
+        attempt: Option<UpdateAttempt>,
+        change: Option<ServerChange>,
+    ) -> Result<PoolReply> {
+        // There is no pool time before `Format`.
+        let get_own_time = || if self.clock.is_started() { self.clock.get_time() } else { get_unix_time() };
+        let wall_time_seconds = self.clock.estimate_wall_time().unwrap_or_else(get_own_time).as_secs();
+        let request = LoggedRequest { sender, request, attempt, change, wall_time_seconds };
+        self.commit_operation(Operation::ExecuteRequest(Box::new(request))).await
+    }
+
     pub(super) async fn commit_on_quorum(&self, operation: Operation) -> Result<(LogId, PoolReply)> {
         let time = self.get_rebased_time().await?;
-        let operation = operation.attach_wall_time(self.clock.estimate_wall_time().unwrap_or(time));
         self.commit_command(Command { time, operation }).await
     }
 

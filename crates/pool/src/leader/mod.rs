@@ -6,6 +6,7 @@ mod exclusion;
 mod extension;
 mod horizons;
 mod lifetimes;
+mod maintenance_window;
 mod membership;
 mod poll_sets;
 mod redundancy;
@@ -40,7 +41,7 @@ use crate::raft::{Membership, Operation, PeerHealth, Raft, StateMachine, VoterId
 use crate::state::{BranchId, UNKNOWN_BRANCH, make_unformatted_error};
 use crate::timekeeping::start_clock;
 use crate::view::LeaderHint;
-use crate::{Caller, PoolState};
+use crate::{PoolState, Sender};
 
 /// Upper bound of the membership changes that wait for a map version. Further senders wait.
 const QUEUED_CHANGE_COUNT_MAX: usize = 4096;
@@ -118,9 +119,9 @@ impl Leader {
         }
         // Only now does it surely have a map, and so the lineage.
         self.publish_hint(node);
-        let expire_pins = async {
+        let run_expiry = async {
             start_clock(node).await;
-            self.expire_pins().await;
+            tokio::join!(self.expire_pins(), self.end_maintenance_windows(node));
         };
         tokio::join!(
             self.commit_changes(node, changes),
@@ -130,17 +131,17 @@ impl Leader {
             self.track_unused_servers(node),
             self.maintain_poll_sets(node),
             self.maintain_table(node),
-            expire_pins
+            run_expiry
         );
     }
 
     pub async fn handle_request(self: &Arc<Self>, node: &Arc<Node>, request: LeaderRequest) -> Result<Bytes> {
         Ok(match request {
-            LeaderRequest::Execute(caller, request) => {
-                encode_reply(&self.execute_request(node, caller, request, None).await?)
+            LeaderRequest::Execute(sender, request) => {
+                encode_reply(&self.execute_request(node, sender, request, None).await?)
             }
-            LeaderRequest::ExecuteAttempt(caller, request, attempt) => {
-                encode_reply(&self.execute_request(node, caller, request, Some(attempt)).await?)
+            LeaderRequest::ExecuteAttempt(sender, request, attempt) => {
+                encode_reply(&self.execute_request(node, sender, request, Some(attempt)).await?)
             }
             LeaderRequest::Synchronize => encode_reply(&self.read_latest_map().await.map(drop)?),
             LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
@@ -161,7 +162,7 @@ impl Leader {
     async fn execute_request(
         &self,
         node: &Arc<Node>,
-        caller: Caller,
+        sender: Sender,
         request: PoolRequest,
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
@@ -170,8 +171,10 @@ impl Leader {
             | PoolRequest::Drain(_)
             | PoolRequest::Exclude(_)
             | PoolRequest::Reintegrate(_)
+            | PoolRequest::BeginMaintenance(..)
+            | PoolRequest::EndMaintenance(_)
             | PoolRequest::SetWeight(..) => {
-                let reply = self.change_servers(node, caller, request, attempt).await?;
+                let reply = self.change_servers(node, sender, request, attempt).await?;
                 // The administrator may stop servers next.
                 self.remove_expired_poll_sets(node).await;
                 Ok(reply)
@@ -220,11 +223,11 @@ impl Leader {
             PoolRequest::ListCredentials => {
                 self.read_latest_map().await?;
                 self.machine.read_state(|state| {
-                    caller.verify_not_revoked(state.get_catalog()).map(|()| state.list_credentials())
+                    sender.caller.verify_not_revoked(state.get_catalog()).map(|()| state.list_credentials())
                 })
             }
             PoolRequest::Format { .. } => {
-                let reply = self.commit_operation(Operation::ExecuteAs(caller, request)).await?;
+                let reply = self.commit_request(sender, request, None, None).await?;
                 self.wait_for_all_voters().await.map(|()| reply)
             }
             request => {
@@ -239,11 +242,7 @@ impl Leader {
                     self.pin_renewals.lock().record_renewal(Instant::now(), container, token);
                 }
                 let is_revocation = matches!(request, PoolRequest::RevokeCredential(_));
-                let operation = match attempt {
-                    Some(attempt) => Operation::ExecuteAttempt(caller, request, attempt),
-                    None => Operation::ExecuteAs(caller, request),
-                };
-                let result = self.commit_operation(operation).await;
+                let result = self.commit_request(sender, request, attempt, None).await;
                 if creates_pin {
                     self.pin_created.notify_one();
                 }

@@ -19,9 +19,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Leader;
 use super::table::run_computation;
 use crate::node::Node;
-use crate::raft::Operation;
 use crate::state::ServerChange;
-use crate::{Caller, PoolState};
+use crate::{PoolState, Sender};
 
 /// How long the groups get to finish a failover. Together with one `STATUS_TIMEOUT` it fits in `LEADER_TIMEOUT`.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,11 +33,11 @@ impl Leader {
     pub(super) async fn exclude_servers(
         &self,
         node: &Arc<Node>,
-        caller: Caller,
+        sender: Sender,
         servers: Vec<ServerId>,
     ) -> Result<PoolReply> {
         let commit_exclusion =
-            |servers| self.commit_operation(Operation::ExecuteAs(caller, PoolRequest::Exclude(servers)));
+            |servers, change| self.commit_request(sender, PoolRequest::Exclude(servers), None, change);
         let (connector, deadline) = (node.create_connector(), Instant::now() + SETTLE_TIMEOUT);
         loop {
             let map = self.get_map()?;
@@ -62,14 +61,10 @@ impl Leader {
                 let (unused, used) = servers.iter().partition::<Vec<_>, _>(|&&server| is_unused(&map, &groups, server));
                 // The state machine counts every server as a loss of every group.
                 let is_domain = used.len() > PARITY_COUNT_MIN && is_one_domain(&map, &used);
-                match is_domain && can_new_stripes_survive(&map, &used).await? {
-                    true => {
-                        self.commit_operation(Operation::ChangeServers(ServerChange::ExcludeDomain(map.version, used)))
-                            .await?
-                    }
-                    false => commit_exclusion(used).await?,
-                };
-                return self.commit_operation(Operation::ExcludeUnused(unused)).await;
+                let is_survived = is_domain && can_new_stripes_survive(&map, &used).await?;
+                commit_exclusion(used.clone(), is_survived.then_some(ServerChange::ExcludeDomain(map.version, used)))
+                    .await?;
+                return commit_exclusion(unused.clone(), Some(ServerChange::ExcludeUnused(unused))).await;
             }
             if Instant::now() >= deadline {
                 verdict?;
@@ -94,7 +89,7 @@ impl Leader {
             }
             sleep(RETRY_DELAY).await;
         }
-        commit_exclusion(servers).await
+        commit_exclusion(servers, None).await
     }
 
     /// Returns those of `servers` whose exclusion can be a new loss.
@@ -159,7 +154,7 @@ fn is_excluded(map: &PoolMap, server: ServerId) -> bool {
     map.get_server(server).is_some_and(|entry| entry.state == ServerState::Excluded)
 }
 
-fn is_one_domain(map: &PoolMap, servers: &[ServerId]) -> bool {
+pub(super) fn is_one_domain(map: &PoolMap, servers: &[ServerId]) -> bool {
     let names = servers.iter().map(|&server| map.get_server(server).map_or("", |entry| &entry.fault_domain));
     let names = BTreeSet::from_iter(names);
     names.len() == 1 && !names.contains("")
@@ -228,7 +223,7 @@ fn check_down_servers(map: &PoolMap, servers: &[ServerId], groups: &[GroupStatus
     }
 }
 
-fn find_unreported_group(map: &PoolMap, groups: &[GroupStatus]) -> Option<GroupId> {
+pub(super) fn find_unreported_group(map: &PoolMap, groups: &[GroupStatus]) -> Option<GroupId> {
     let served_groups = BTreeSet::from_iter(groups.iter().map(|status| status.group));
     (0..map.parameters.group_count).map(GroupId).find(|group| !served_groups.contains(group))
 }

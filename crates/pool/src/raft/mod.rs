@@ -38,7 +38,7 @@ pub(crate) use survey::{Survey, describe_server};
 pub(crate) use voter::{Voter, VoterSlot};
 
 use crate::state::{BranchId, CatalogDelta, Reconstruction, ServerChange, StoredCatalog};
-use crate::{Caller, MembershipChange};
+use crate::{Caller, MembershipChange, Sender};
 
 pub(crate) type VoterId = u64;
 
@@ -68,7 +68,7 @@ pub(crate) enum Operation {
     RebaseClock,
     /// Before disk format 5, the first entry after a loss of the quorum, with the newest catalog that a server had cached.
     Recover(Option<CatalogDelta>),
-    /// Excludes any number of servers, on which no group has reported a fragment or a replica.
+    /// `ServerChange::ExcludeUnused` before disk format 6.
     ExcludeUnused(Vec<epochstore_protocol::ServerId>),
     /// Like `RebaseClock`. The first one of a leader begins its branch of the history.
     BeginBranch(BranchId),
@@ -89,13 +89,8 @@ pub(crate) enum Operation {
     /// `RecoverState` with these arguments, or else `ForgetLogPositions`. Unlike those, it deletes all commit candidates,
     /// and records which logs are given up.
     AcceptLoss(Option<Box<(Option<StoredCatalog>, Reconstruction)>>, crate::LossScope),
-    /// `ExecuteAs` or `ExecuteAttempt`, with the median of the servers' wall clocks.
-    ExecuteDated {
-        caller: Caller,
-        request: PoolRequest,
-        attempt: Option<UpdateAttempt>,
-        wall_time_seconds: u64,
-    },
+    /// Every request that a server has received, from disk format 6 on.
+    ExecuteRequest(Box<LoggedRequest>),
     /// Later changes of the map record the former poll sets. No server polled before disk format 6.
     TrackPollSets,
     /// Removes the former poll sets with these keys.
@@ -104,40 +99,39 @@ pub(crate) enum Operation {
     ReleasePins(ContainerId, Vec<RequestToken>),
 }
 
-impl Operation {
-    /// Returns the operation that also records `wall_time`, if it executes a caller's request.
-    pub fn attach_wall_time(self, wall_time: Duration) -> Self {
-        let (caller, request, attempt) = match self {
-            Self::ExecuteAs(caller, request) => (caller, request, None),
-            Self::ExecuteAttempt(caller, request, attempt) => (caller, request, Some(attempt)),
-            other => return other,
-        };
-        Self::ExecuteDated { caller, request, attempt, wall_time_seconds: wall_time.as_secs() }
-    }
+/// A request with all that its execution and its audit record need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LoggedRequest {
+    pub sender: Sender,
+    pub request: PoolRequest,
+    /// The request is refused after a later attempt of the same call.
+    pub attempt: Option<UpdateAttempt>,
+    /// What the leader's checks have made of the request. It is applied instead.
+    pub change: Option<ServerChange>,
+    /// The median of the servers' wall clocks.
+    pub wall_time_seconds: u64,
+}
 
+impl Operation {
     /// Returns whether its loss would undo an acknowledged change. Other operations are repeated, or their effects expire.
     pub fn has_lasting_effect(&self) -> bool {
-        match self {
-            Self::ExecuteAs(_, request) | Self::ExecuteAttempt(_, request, _) | Self::ExecuteDated { request, .. } => {
-                !matches!(
-                    request,
-                    PoolRequest::BeginSnapshot { .. }
-                        | PoolRequest::HoldLease { .. }
-                        | PoolRequest::ReleaseLease { .. }
-                        | PoolRequest::AdvanceHorizon { .. }
-                        | PoolRequest::ReportUsage(_)
-                        | PoolRequest::PublishUsage(_)
-                        | PoolRequest::ReportLogPositions(_)
-                )
+        let request = match self {
+            Self::ExecuteAs(_, request) | Self::ExecuteAttempt(_, request, _) => request,
+            Self::ExecuteRequest(logged) => &logged.request,
+            other => {
+                return matches!(other, Self::ExcludeUnused(_) | Self::ChangeServers(ServerChange::Replace { .. }));
             }
-            operation => {
-                matches!(
-                    operation,
-                    Self::ExcludeUnused(_)
-                        | Self::ChangeServers(ServerChange::Replace { .. } | ServerChange::ExcludeDomain(..))
-                )
-            }
-        }
+        };
+        !matches!(
+            request,
+            PoolRequest::BeginSnapshot { .. }
+                | PoolRequest::HoldLease { .. }
+                | PoolRequest::ReleaseLease { .. }
+                | PoolRequest::AdvanceHorizon { .. }
+                | PoolRequest::ReportUsage(_)
+                | PoolRequest::PublishUsage(_)
+                | PoolRequest::ReportLogPositions(_)
+        )
     }
 }
 

@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use super::attempts::AttemptTable;
 use super::log_store::LogStore;
-use super::{Command, LogId, Membership, Operation, SnapshotMeta, Types, VoterId};
+use super::{Command, LogId, LoggedRequest, Membership, Operation, SnapshotMeta, Types, VoterId};
 use crate::PoolState;
 use crate::node::Node;
-use crate::state::{AuditRecord, PoolStateV1, StoredQuotas};
+use crate::state::{AuditRecord, PoolStateV1, ServerChange, StoredQuotas};
 use crate::view::{MapStamp, Origin, Publication, View, compute_map_digest};
 
 /// Begins a snapshot of disk format 3. In an earlier one, the second byte would be the tag of an `Option`.
@@ -86,21 +86,31 @@ impl ServiceState {
         Ok(Self { pool: pool.into(), stamp, clock, origin, attempts })
     }
 
-    /// Like `apply_command`, and writes the audit record.
-    fn apply_committed_command(&mut self, log_id: LogId, command: Command) -> Result<PoolReply> {
-        let record = match &command.operation {
-            Operation::ExecuteAs(caller, request)
-            | Operation::ExecuteAttempt(caller, request, _)
-            | Operation::ExecuteDated { caller, request, .. } => self.pool.prepare_audit_record(*caller, request),
-            _ => None,
-        };
-        let time = command.time;
-        let reply = self.apply_command(log_id, command)?;
-        record.into_iter().for_each(|record| log_audit_record(record, log_id.index, time));
-        Ok(reply)
+    fn execute_request(
+        &mut self,
+        time: Duration,
+        logged: LoggedRequest,
+        audit: impl FnOnce(AuditRecord, u64),
+    ) -> Result<PoolReply> {
+        let LoggedRequest { sender, request, attempt, change, wall_time_seconds } = logged;
+        attempt.into_iter().try_for_each(|attempt| self.attempts.begin_attempt(attempt))?;
+        let (result, record) = self.pool.execute_audited(sender, &request, |pool| match &change {
+            Some(change) => pool.change_servers(change).map(|()| PoolReply::Done),
+            None => pool.execute_dated_request((time, wall_time_seconds), sender.caller, &request),
+        });
+        if let Some(record) = record {
+            audit(record, wall_time_seconds);
+        }
+        result
     }
 
-    fn apply_command(&mut self, log_id: LogId, Command { time, operation }: Command) -> Result<PoolReply> {
+    /// Passes any audit record of the command to `audit`, with its wall time in seconds.
+    fn apply_command(
+        &mut self,
+        log_id: LogId,
+        Command { time, operation }: Command,
+        audit: impl FnOnce(AuditRecord, u64),
+    ) -> Result<PoolReply> {
         let leader = log_id.leader_id.node_id;
         let previous_catalog_version = self.pool.get_catalog().version;
         if let Operation::BeginBranch(id) = operation {
@@ -131,18 +141,16 @@ impl ServiceState {
                 result = self.pool.execute_request_as(time, Some(caller), &request)
             }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
-            Operation::ExcludeUnused(servers) => result = self.pool.exclude_unused_servers(&servers).and(result),
+            Operation::ExcludeUnused(servers) => {
+                result = self.pool.change_servers(&ServerChange::ExcludeUnused(servers)).and(result)
+            }
             Operation::ChangeServers(change) => result = self.pool.change_servers(&change).and(result),
             Operation::BeginAttempt(attempt) => result = self.attempts.begin_attempt(attempt).and(result),
             Operation::ExecuteAttempt(caller, request, attempt) => {
                 let admission = self.attempts.begin_attempt(attempt);
                 result = admission.and_then(|()| self.pool.execute_request_as(time, Some(caller), &request));
             }
-            Operation::ExecuteDated { caller, request, attempt, wall_time_seconds } => {
-                let admission = attempt.map_or(Ok(()), |attempt| self.attempts.begin_attempt(attempt));
-                result = admission
-                    .and_then(|()| self.pool.execute_dated_request((time, wall_time_seconds), caller, &request));
-            }
+            Operation::ExecuteRequest(request) => result = self.execute_request(time, *request, audit),
             Operation::ExpirePins => self.pool.expire_pins(time),
             Operation::RebaseClock | Operation::BeginBranch(_) => {}
             Operation::MarkVoters { servers, is_lagging } => self.pool.mark_voters(&servers, is_lagging),
@@ -198,18 +206,11 @@ pub(super) fn replay_log(node: &Node, store: &LogStore) -> Result<(PoolState, Pu
     for entry in entries {
         if let EntryPayload::Normal(command) = entry.payload {
             // A refusal is a result like any other.
-            let _ = service.apply_command(entry.log_id, command);
+            let _ = service.apply_command(entry.log_id, command, |_, _| {});
         }
     }
     let publication = service.to_publication();
     Ok((service.pool, publication))
-}
-
-/// Every voter logs the record, so it survives the same failures as the change.
-fn log_audit_record(record: AuditRecord, log_index: u64, time: Duration) {
-    let AuditRecord { action, container, subject, credential, label } = record;
-    let unix_time = time.as_secs();
-    tracing::info!(target: "epochstore_audit", action, container, subject, credential, label, log_index, unix_time, "audit");
 }
 
 struct AppliedState {
@@ -284,7 +285,10 @@ impl RaftStateMachine<Types> for StateMachine {
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(command) => {
-                    result = applied.service.apply_committed_command(entry.log_id, command)
+                    // Every voter logs the record, so it survives the same failures as the change.
+                    let audit =
+                        |record: AuditRecord, unix_time| record.write_to_log(Some(entry.log_id.index), unix_time);
+                    result = applied.service.apply_command(entry.log_id, command, audit);
                 }
                 EntryPayload::Membership(membership) => {
                     applied.membership = Membership::new(Some(entry.log_id), membership);

@@ -176,7 +176,7 @@ fn choose_fast_peers(node: &Node, count: usize) -> Vec<(ServerId, String)> {
 /// Asks the leader for the state that the evidence calls for. Returns `None` if there is nothing to ask.
 fn report_speed(node: &Arc<Node>, report_time: &mut Instant) -> Option<()> {
     let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
-    let entry = map.get_server(server).filter(|entry| entry.state.is_up())?;
+    let entry = map.get_server(server).filter(|entry| entry.state.is_up() && !map.is_in_maintenance(server))?;
     let cause = node.speed.get_evidence(None).map(|evidence| evidence.cause);
     choose_next_state(entry.state, cause.is_some())?;
     if !entry.state.avoids_leadership() || report_time.elapsed() >= REPORT_INTERVAL {

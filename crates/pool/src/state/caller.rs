@@ -1,6 +1,7 @@
 //! The identities of the senders of requests and of the owners of snapshots.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use epochstore_protocol::{Catalog, Claims, ContainerId, CredentialId, Error, Result, Role};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,20 @@ impl Caller {
             None => Ok(()),
         }
     }
+}
+
+/// A caller, and where its request has come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sender {
+    /// Its credential.
+    pub caller: Caller,
+    /// The remote address of its connection. A server's own request has none.
+    pub address: Option<IpAddr>,
+}
+
+impl Sender {
+    /// The server that executes the request.
+    pub const SERVER: Self = Self { caller: Caller::SERVER, address: None };
 }
 
 /// The creator of an expiring snapshot.

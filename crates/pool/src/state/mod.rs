@@ -31,8 +31,8 @@ use epochstore_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::AuditRecord;
-pub use caller::Caller;
 use caller::OwnerTable;
+pub use caller::{Caller, Sender};
 use capacity::UsageBounds;
 pub(crate) use catalog::{AccessDelta, CatalogDelta, StoredCatalog, VersionedCatalog};
 use containers::ContainerTable;
@@ -270,10 +270,6 @@ impl PoolState {
         &self.configurations
     }
 
-    pub(crate) fn exclude_unused_servers(&mut self, servers: &[epochstore_protocol::ServerId]) -> Result<()> {
-        self.get_servers_mut()?.exclude_unused_servers(servers)
-    }
-
     pub(crate) fn change_servers(&mut self, change: &ServerChange) -> Result<()> {
         self.get_servers_mut()?.apply_change(change)
     }
@@ -290,6 +286,12 @@ impl PoolState {
     /// Changes rows of the placement table, or creates it. Fails unless `change` is for the current map.
     pub fn change_table(&mut self, change: TableChange) -> Result<()> {
         self.change_servers(&ServerChange::ChangeTable(change))
+    }
+
+    /// Does the leader's next step at the end of a maintenance window, if one is due at `now`.
+    pub fn advance_maintenance(&mut self, now: Duration) -> Result<()> {
+        self.change_servers(&ServerChange::FinishMaintenance)?;
+        self.change_servers(&ServerChange::ExpireMaintenance(now))
     }
 
     /// Returns the map in which each server has the state that the administrator chose.
@@ -384,6 +386,10 @@ impl PoolState {
             PoolRequest::Exclude(servers) => self.get_servers_mut()?.exclude_servers(servers)?,
             PoolRequest::Reintegrate(servers) => self.get_servers_mut()?.reintegrate_servers(servers)?,
             PoolRequest::SetWeight(servers, weight) => self.get_servers_mut()?.set_weight(servers, *weight)?,
+            PoolRequest::BeginMaintenance(servers, duration) => {
+                self.get_servers_mut()?.begin_maintenance(servers, now, *duration)?
+            }
+            PoolRequest::EndMaintenance(servers) => self.get_servers_mut()?.end_maintenance(servers)?,
             PoolRequest::GetServiceStatus
             | PoolRequest::StoreCatalog
             | PoolRequest::GetTimes

@@ -1,7 +1,10 @@
 //! The rules for changes to the pool map.
 
+mod maintenance_window;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_protocol::{
     DownCounts, Error, FailureUnit, GROUP_COUNT_MAX, Incarnation, MapVersion, NewServer, PARITY_COUNT_MIN, PoolId,
@@ -52,6 +55,12 @@ pub(crate) enum ServerChange {
     ChangeTable(TableChange),
     /// Excludes servers of one fault domain, whose loss all groups survive under this map version.
     ExcludeDomain(MapVersion, Vec<ServerId>),
+    /// Excludes any number of servers, on which no group has reported a fragment or a replica.
+    ExcludeUnused(Vec<ServerId>),
+    /// Ends the maintenance window, unless it lasts beyond this pool time.
+    ExpireMaintenance(Duration),
+    /// Removes a maintenance window that is ending.
+    FinishMaintenance,
 }
 
 /// What the pool service knows about a server beyond its map entry.
@@ -265,15 +274,17 @@ impl ServerTable {
             }
             let index = instance.server.0 as usize;
             let entry = &self.map.servers[index];
+            let window_state = self.get_window_state(instance.server);
             let assigned_state = self.records[index].assigned_state;
             match *change {
+                MembershipChange::SetSpeed(..) | MembershipChange::MarkSlow(..) if window_state.is_some() => {}
                 MembershipChange::Register { process_token, .. } => {
                     if self.records[index].process_token.replace(process_token) != Some(process_token) {
                         let entry = self.change_entry(index, version);
                         entry.incarnation.0 = entry.incarnation.0.saturating_add(1);
                         // A new process has no evidence of slowness, and a restart moves no fragments.
-                        entry.state =
-                            if entry.state.has_substitutes() { ServerState::Recovered } else { assigned_state };
+                        let state = if entry.state.has_substitutes() { ServerState::Recovered } else { assigned_state };
+                        entry.state = window_state.unwrap_or(state);
                     }
                 }
                 MembershipChange::MarkDownWithinFraction(_)
@@ -304,7 +315,7 @@ impl ServerTable {
                 },
                 MembershipChange::Readmit(_) => {
                     if entry.state == ServerState::Down && entry.has_started() {
-                        self.change_entry(index, version).state = assigned_state;
+                        self.change_entry(index, version).state = window_state.unwrap_or(assigned_state);
                     }
                 }
             }
@@ -361,6 +372,9 @@ impl ServerTable {
                 self.verify_remaining_servers(&indexes)?;
                 self.assign_state(&indexes, ServerState::Excluded);
             }
+            ServerChange::ExcludeUnused(servers) => self.exclude_unused_servers(servers)?,
+            ServerChange::ExpireMaintenance(now) => self.expire_maintenance(*now),
+            ServerChange::FinishMaintenance => self.finish_maintenance(),
         }
         Ok(())
     }
@@ -409,12 +423,16 @@ impl ServerTable {
 
     fn assign_state(&mut self, indexes: &BTreeSet<usize>, assigned_state: ServerState) {
         let version = self.map.get_next_version();
+        if assigned_state != ServerState::Up {
+            self.remove_from_window(indexes, version);
+        }
         for &index in indexes {
             self.records[index].assigned_state = assigned_state;
             let entry = &self.map.servers[index];
             // An excluded server is not probed, so it returns as `Down` and asks for readmission if it is alive.
             let is_immediate = assigned_state == ServerState::Excluded || entry.is_reachable();
-            let state = if is_immediate { assigned_state } else { ServerState::Down };
+            let running_state = self.get_window_state(ServerId(index as u32)).unwrap_or(assigned_state);
+            let state = if is_immediate { running_state } else { ServerState::Down };
             if state != entry.state {
                 self.change_entry(index, version).state = state;
             }

@@ -1,5 +1,6 @@
 //! Tests the pool state machine: map changes, containers, snapshots and horizons.
 
+mod maintenance_window;
 mod snapshots;
 
 use epochstore_protocol::{

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochstore_pool::Caller;
 use epochstore_pool::PoolNode;
+use epochstore_pool::Sender;
 use epochstore_protocol::{
     Epoch, Error, Incarnation, MapVersion, NewServer, PoolReply, PoolRequest, ServerId, ServerState, UpdateAttempt,
 };
@@ -184,7 +184,7 @@ async fn late_attempt_does_not_undo_a_later_update() {
     let (container, node) = (cluster.create_container("storm").await.id, cluster.get_node(0));
     let set_quota = |limit_bytes, call, index| {
         let request = PoolRequest::SetQuota { container, limit_bytes: Some(limit_bytes) };
-        node.execute_request_as(Caller::SERVER, request, Some(UpdateAttempt { call, index }))
+        node.execute_request_as(Sender::SERVER, request, Some(UpdateAttempt { call, index }))
     };
     set_quota(10, 1, 1).await.unwrap();
     set_quota(20, 2, 0).await.unwrap();
@@ -198,7 +198,7 @@ async fn late_attempt_of_a_refused_extension_adds_no_server() {
     let make_server = |port| NewServer { address: format!("127.0.0.1:{port}"), fault_domain: "rack".into() };
     let extend_pool = |ports: &[u16], call, index| {
         let request = PoolRequest::Extend(ports.iter().copied().map(make_server).collect());
-        cluster.get_node(0).execute_request_as(Caller::SERVER, request, Some(UpdateAttempt { call, index }))
+        cluster.get_node(0).execute_request_as(Sender::SERVER, request, Some(UpdateAttempt { call, index }))
     };
     let sockets = [(); 3].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     let ports = sockets.each_ref().map(|socket| socket.local_addr().unwrap().port());

@@ -1,9 +1,10 @@
 //! The checks of a client's pool service request that need the groups or the client's role.
 
+use std::net::IpAddr;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use epochstore_pool::{Caller, PoolNode};
+use epochstore_pool::{Caller, PoolNode, Sender};
 use epochstore_protocol::{
     Claims, ContainerId, CredentialId, Epoch, Error, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
     PoolRequest, Result, Role, UpdateAttempt,
@@ -37,11 +38,12 @@ impl PoolGateway {
         &self,
         claims: Claims,
         issuer: Option<CredentialId>,
+        address: Option<IpAddr>,
         request: PoolRequest,
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
         let queue = self.update_queues.select_queue(&request);
-        let execution = self.check_and_forward_request(claims, issuer, request, attempt);
+        let execution = self.check_and_forward_request(claims, issuer, address, request, attempt);
         match queue {
             Some(queue) => queue.run_update(execution).await,
             None => execution.await,
@@ -52,6 +54,7 @@ impl PoolGateway {
         &self,
         claims: Claims,
         issuer: Option<CredentialId>,
+        address: Option<IpAddr>,
         request: PoolRequest,
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
@@ -73,12 +76,13 @@ impl PoolGateway {
             }
         }
         let is_open_by_name = matches!(request, PoolRequest::OpenContainer(_));
-        let (is_format, caller) = (matches!(request, PoolRequest::Format { .. }), Caller::new(&claims, issuer));
-        match (self.node.execute_request_as(caller, request, attempt).await, claims.role) {
+        let is_format = matches!(request, PoolRequest::Format { .. });
+        let sender = Sender { caller: Caller::new(&claims, issuer), address };
+        match (self.node.execute_request_as(sender, request, attempt).await, claims.role) {
             // The first administrator credential is derived before there is a pool service to record it.
             (Ok(_), Role::Administrator) if is_format && self.is_pool_unused() => {
                 let registration = PoolRequest::RegisterCredential { claims, issuer, label: String::new() };
-                self.node.execute_request_as(caller, registration, None).await
+                self.node.execute_request_as(sender, registration, None).await
             }
             (Err(Error::NotFound(_)), Role::ReadOnly(own) | Role::ReadWrite(own))
                 if is_open_by_name && !self.is_deleted(own) =>

@@ -19,6 +19,7 @@ use super::client::Client;
 use super::devices::{DEVICE_COUNT, detach_device};
 use super::exhaustion::{Resource, set_usage_level};
 use super::holder::FragmentImage;
+use super::maintenance_window::{advance_window, inject_window};
 use super::process::Process;
 use super::server::ServerProcess;
 use super::table;
@@ -43,6 +44,9 @@ const SWEEP_PROBABILITY: f64 = 0.1;
 /// The same for a change of weights or a drain of several servers, and for the next change of the placement table.
 const ADMINISTRATION_PROBABILITY: f64 = 0.05;
 const TABLE_CHANGE_PROBABILITY: f64 = 0.15;
+/// The same for a maintenance window, and for the next step of its end.
+const WINDOW_PROBABILITY: f64 = 0.05;
+const WINDOW_STEP_PROBABILITY: f64 = 0.2;
 const CLIENT_COUNT: usize = 3;
 /// Longer than the lifetime of a provisional pin.
 const PIN_EXPIRY_DELAY: Duration = Duration::from_secs(60);
@@ -58,6 +62,17 @@ pub(super) struct FaultInjector {
 }
 
 impl FaultInjector {
+    pub fn new(world: Rc<World>) -> Self {
+        Self {
+            world,
+            clients: RefCell::default(),
+            old_disk: RefCell::default(),
+            destroyed_servers: RefCell::default(),
+            is_draining: Cell::new(false),
+            active_fault_count: Cell::new(0),
+        }
+    }
+
     /// Runs the workload under faults, then ends every fault that can end.
     pub async fn run_fault_phase(world: Rc<World>) {
         world.is_fault_phase.set(true);
@@ -67,14 +82,7 @@ impl FaultInjector {
             world.spawn_task(checkpoints::run_workload(world.clone()));
         }
         let clients = (0..CLIENT_COUNT).map(|_| Client::start_process(&world)).collect();
-        let injector = Rc::new(Self {
-            world: world.clone(),
-            clients: RefCell::new(clients),
-            old_disk: RefCell::default(),
-            destroyed_servers: RefCell::default(),
-            is_draining: Cell::new(false),
-            active_fault_count: Cell::new(0),
-        });
+        let injector = Rc::new(Self { clients: RefCell::new(clients), ..Self::new(world.clone()) });
         let end_time = world.get_time() + world.parameters.fault_phase_duration;
         while world.get_time() < end_time || injector.active_fault_count.get() > 0 {
             world.sleep_for(world.draw_duration(0..100)).await;
@@ -110,6 +118,14 @@ impl FaultInjector {
                 }
                 if world.draw_bool(TABLE_CHANGE_PROBABILITY) {
                     table::advance_table(&world);
+                }
+            }
+            if world.parameters.has_maintenance_windows {
+                if world.get_time() < end_time && world.draw_bool(WINDOW_PROBABILITY) {
+                    injector.spawn_fault(async |injector| inject_window(&injector.world, injector).await);
+                }
+                if world.read_cluster().is_pool_available && world.draw_bool(WINDOW_STEP_PROBABILITY) {
+                    advance_window(&world);
                 }
             }
             if world.draw_bool(SWEEP_PROBABILITY) {
@@ -218,6 +234,10 @@ impl FaultInjector {
         self.set_pool_clock_skew(CLOCK_SKEW_MAX);
         self.world.sleep_for(PIN_EXPIRY_DELAY).await;
         self.update_membership();
+        if self.world.parameters.has_maintenance_windows {
+            // One step ends the last window, and the next removes it.
+            (0..2).for_each(|_| advance_window(&self.world));
+        }
     }
 
     /// Does the periodic work of the pool service's leader.
@@ -249,7 +269,7 @@ impl FaultInjector {
         })
     }
 
-    fn draw_server(&self) -> ServerId {
+    pub fn draw_server(&self) -> ServerId {
         // Only some servers of a large pool are index replicas, and their faults reach the most code.
         let groups = self.world.get_cluster().list_groups();
         let servers = match self.world.draw_item(&groups).filter(|_| self.world.draw_bool(0.5)) {
@@ -380,7 +400,7 @@ impl FaultInjector {
         cluster.publish_pool_state();
     }
 
-    fn crash_server(&self, server: ServerId) {
+    pub fn crash_server(&self, server: ServerId) {
         if let Some(server) = self.world.server_processes.borrow_mut().remove(&server) {
             server.process.kill();
         }
@@ -419,7 +439,7 @@ impl FaultInjector {
         self.restart_server(server, delay).await;
     }
 
-    async fn restart_server(&self, server: ServerId, delay: Duration) {
+    pub async fn restart_server(&self, server: ServerId, delay: Duration) {
         self.world.sleep_for(delay).await;
         while !self.world.get_cluster().is_pool_available {
             self.world.sleep_for(self.world.draw_duration(1..200)).await;

@@ -9,7 +9,7 @@
 //! | `data`, `items`, `client`, `history` | the workload on arrays and values, and its epoch-ordered model |
 //! | `checkpoints` | the workload on a run, and its model |
 //! | `files` | the workload on files, and its model |
-//! | `faults`, `exhaustion` | fault injection and failure detection |
+//! | `faults`, `exhaustion`, `maintenance_window` | fault injection and failure detection |
 //! | `audit` | the checks of stored state |
 
 mod audit;
@@ -24,6 +24,7 @@ mod history;
 mod holder;
 mod items;
 mod link;
+mod maintenance_window;
 mod network;
 mod observer;
 mod process;
@@ -76,6 +77,9 @@ pub const LIVE_DEVICE_FAULT_SEEDS: Range<u64> = 400_000_000..500_000_000;
 
 /// In these seeds, weights and drains change the placement table.
 pub const TABLE_SEEDS: Range<u64> = 300_000_000..400_000_000;
+
+/// In these seeds, servers stop during maintenance windows. The odd ones also change the placement table.
+pub const MAINTENANCE_SEEDS: Range<u64> = 100_000_000..200_000_000;
 
 /// These seeds have tiny thresholds, as do all that are congruent to them modulo the end of the range.
 pub const TINY_THRESHOLD_SEEDS: Range<u64> = 90..130;
@@ -135,6 +139,7 @@ struct Parameters {
     pub has_limited_links: bool,
     pub has_live_device_faults: bool,
     pub has_table_changes: bool,
+    pub has_maintenance_windows: bool,
     pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
     /// The probability of a new fault, about every 50 ms.
@@ -180,10 +185,13 @@ fn choose_value<T: Copy>(rng: &mut StdRng, values: &[T]) -> T {
 /// Each setting is either that of production or one that makes a rare race common.
 fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<World> {
     let rng = &mut <StdRng as rand::SeedableRng>::seed_from_u64(!seed);
-    let has_table_changes = TABLE_SEEDS.contains(&seed);
+    let has_maintenance_windows = MAINTENANCE_SEEDS.contains(&seed);
+    let has_table_changes = TABLE_SEEDS.contains(&seed) || has_maintenance_windows && seed % 2 == 1;
     // Members move only in a pool with more servers than a group has.
-    let server_count =
-        choose_value(rng, if has_table_changes { &[7, 10, 20, 24, 30] } else { &[5, 7, 7, 8, 8, 10, 20] });
+    let server_count = choose_value(
+        rng,
+        if has_table_changes || has_maintenance_windows { &[7, 10, 20, 24, 30] } else { &[5, 7, 7, 8, 8, 10, 20] },
+    );
     // A pool of five can shrink to three replicas, of which only one may be lost.
     let unreliable_servers = sample(rng, server_count as usize, if server_count == 5 { 1 } else { 2 });
     // A checkpoint takes dozens of requests, so few complete unless faults are rare.
@@ -197,6 +205,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         has_limited_links: LIMITED_LINK_SEEDS.contains(&seed),
         has_live_device_faults: LIVE_DEVICE_FAULT_SEEDS.contains(&seed),
         has_table_changes,
+        has_maintenance_windows,
         has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),
         fault_probability: choose_value(rng, if is_mild { &[0.005, 0.02] } else { &[0.05, 0.15, 0.3] }),
@@ -252,6 +261,9 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
     world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
     verify_convergence(world)?;
     verify_history(world)?;
+    if world.parameters.has_maintenance_windows {
+        run_quiet_window(world, executor)?;
+    }
 
     run_client(world, executor, async |world, pool| {
         Client::new(world, pool, None)?.run_final_operations().await?;
@@ -278,6 +290,21 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
     verify_history(world)?;
     verify_empty(world, files::CONTAINER_NAME)?;
     verify_empty(world, checkpoints::RUN_NAME)
+}
+
+/// Checks that a maintenance window without faults moves no fragment, not even after its end.
+fn run_quiet_window(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String> {
+    let count_relocations = || world.read_cluster().counters.get("relocation").copied();
+    table::create_table(world);
+    world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
+    let relocation_count = count_relocations();
+    world.spawn_task(maintenance_window::stop_servers_under_load(world.clone()));
+    world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
+    if count_relocations() != relocation_count {
+        return Err("a maintenance window without faults has moved fragments".into());
+    }
+    verify_convergence(world)?;
+    verify_history(world)
 }
 
 async fn create_containers(world: &Rc<World>, pool: &Pool) -> Result<(), Error> {

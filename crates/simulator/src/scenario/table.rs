@@ -12,13 +12,18 @@ const ASSIGNED_COUNT_MIN: usize = 7;
 pub(super) fn change_weights(world: &World) {
     let weight: Weight = ["0.01", "1", "3", "1000"][world.draw_number(0..4)].parse().expect("the weight is valid");
     let servers = draw_servers(world);
-    let mut cluster = world.get_cluster();
-    if cluster.is_pool_available {
-        let map = cluster.placement.get_map().clone();
-        if map.table.is_none() {
-            cluster.update_pool(|pool, _| pool.change_table(create_first_table(&map))).expect("the map is current");
-        }
-        cluster.call_pool(&PoolRequest::SetWeight(servers, weight)).expect("the servers exist");
+    if world.read_cluster().is_pool_available {
+        create_table(world);
+        world.get_cluster().call_pool(&PoolRequest::SetWeight(servers, weight)).expect("the servers exist");
+    }
+}
+
+/// Gives the map a table that keeps its layouts, unless it has one.
+pub(super) fn create_table(world: &World) {
+    let map = world.read_cluster().placement.get_map().clone();
+    if map.table.is_none() {
+        let change = create_first_table(&map);
+        world.get_cluster().update_pool(|pool, _| pool.change_table(change)).expect("the map is current");
     }
 }
 

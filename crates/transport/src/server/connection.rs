@@ -39,6 +39,7 @@ pub(super) struct Connection<'a, S> {
     identity: Identity,
     channel: &'a Arc<ReplyChannel>,
     stream: &'a TcpStream,
+    peer_address: Option<std::net::IpAddr>,
     announcements: HashMap<u64, Announcement>,
     /// Otherwise the peer has no standing window.
     has_announced: bool,
@@ -67,6 +68,7 @@ impl<'a, S: Service> Connection<'a, S> {
             identity,
             channel,
             stream,
+            peer_address: stream.peer_addr().ok().map(|address| address.ip().to_canonical()),
             announcements: HashMap::default(),
             has_announced: false,
             has_echoed: false,
@@ -337,6 +339,7 @@ impl<'a, S: Service> Connection<'a, S> {
             kind => return Err(Error::Malformed(format!("expected a request, but received a {kind:?} frame"))),
         };
         responder.issuer = self.identity.issuer.map(|issuer| issuer.id);
+        responder.peer_address = self.peer_address;
         responder.container = request.as_ref().ok().and_then(find_container);
         match request {
             Ok(request) => return Ok(Some((request, responder))),
