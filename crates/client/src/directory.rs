@@ -389,7 +389,7 @@ fn compute_dkey(name: &str) -> u8 {
     (compute_crc32c(name.as_bytes()) % u32::from(DIRECTORY_DKEY_COUNT)) as u8
 }
 
-fn build_name_key(name: &str) -> ValueKey {
+pub(crate) fn build_name_key(name: &str) -> ValueKey {
     ValueKey { object: DIRECTORY_OBJECT, dkey: vec![compute_dkey(name)].into(), akey: name.to_owned().into() }
 }
 

@@ -20,7 +20,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochstore_protocol::{ContainerId, Epoch, GroupId, ObjectId, PoolId, ValueKey};
+use epochstore_protocol::{ContainerId, Epoch, GroupId, GroupRequest, ObjectId, PoolId, ValueKey};
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 
 pub use self::definition::{ArrayDefinition, DEFAULT_CHUNK_BYTES};
@@ -31,7 +32,7 @@ pub use self::read_ahead::ReadAhead;
 pub use self::selection::{Coordinates, Selection};
 pub(crate) use self::sharing::SharedFetches;
 pub(crate) use self::write::ArrayWrite;
-use crate::directory::{ArrayRecord, DirectoryEntry};
+use crate::directory::{ArrayRecord, DirectoryEntry, build_name_key};
 use crate::{Container, Error, Result, Versioned};
 
 /// An open array. It stays bound to the array that it was opened as, also if the name is later given to another.
@@ -145,12 +146,22 @@ impl Array {
     pub(crate) async fn validate_latest(&self, minimum: Epoch) -> Result<()> {
         self.validate_name_at(None).await?;
         if minimum > self.get_validated_epoch() {
-            self.get_container().get_session().observe_epoch(minimum);
-            match self.validate_name_at(Some(minimum)).await {
+            match self.close_name_group(minimum).and_then(|()| self.validate_name_at(Some(minimum))).await {
                 // The latest state of the name's group is now above `minimum`.
                 Err(Error::EpochReclaimed { .. }) => self.validate_name_at(None).await?,
                 result => result?,
             };
+        }
+        Ok(())
+    }
+
+    /// Lets the session see `epoch`. It can be a time that no group has closed, which a restart of the pool would discard.
+    async fn close_name_group(&self, epoch: Epoch) -> Result<()> {
+        let container = self.get_container();
+        if epoch > container.get_session().get_seen_epoch() {
+            let key = self.shared.owner.clone().unwrap_or_else(|| build_name_key(self.get_name()));
+            let group = container.locate_dkey(key.object, &key.dkey);
+            container.get_pool().find_highest_epoch(&[group], GroupRequest::Close(epoch)).await?;
         }
         Ok(())
     }
