@@ -40,6 +40,10 @@ def check_behaviour(pool):
     for _ in range(2):
         pool.run_command("pool", "maintain", "rack1", "--end")
 
+    pool.run_command("pool", "maintain", 3, "--for", "1h")
+    assert_refusal(pool, "began without server 4", "maintain", "rack1", "--for", "1h")
+    pool.run_command("pool", "maintain", "rack1", "--end")
+
     # Three down servers block the rebuild, so the stripes stay degraded.
     servers.stop_servers([0, 1, 2])
     wait_for_status(

@@ -50,15 +50,26 @@ impl Pool {
         self.update_service(PoolRequest::BeginMaintenance(servers.clone(), duration)).await?;
         self.fetch_current_placement().await?;
         let find_obstacle = |status: &PoolStatus| find_stop_obstacle(status, get_active_window(status, &servers)?);
-        match self.poll_status(timeout, find_obstacle).await {
-            Ok(status) if get_active_window(&status, &servers).is_some() => Ok(status),
-            Ok(_) => Err(Error::InvalidArgument(format!(
+        let status = self.poll_status(timeout, find_obstacle).await.map_err(|error| match error {
+            Error::Unavailable(reason) => {
+                Error::Unavailable(format!("the maintenance has begun, but its servers must not stop yet: {reason}"))
+            }
+            other => other,
+        })?;
+        let window = get_active_window(&status, &servers).ok_or_else(|| {
+            Error::InvalidArgument(format!(
                 "the maintenance of duration={duration:?} has ended before its servers could stop"
+            ))
+        })?;
+        let mut others =
+            status.servers.iter().filter(|it| servers.contains(&it.id) && !window.servers.contains(&it.id));
+        match others.find(|server| server.state.is_up()) {
+            Some(server) => Err(Error::InvalidArgument(format!(
+                "the maintenance has its new end time, but began without server {}, which must not stop; end the \
+                 maintenance and begin another one",
+                server.id
             ))),
-            Err(Error::Unavailable(reason)) => Err(Error::Unavailable(format!(
-                "the maintenance has begun, but its servers must not stop yet: {reason}"
-            ))),
-            Err(error) => Err(error),
+            None => Ok(status),
         }
     }
 

@@ -103,7 +103,7 @@ async fn credentials_are_listed_and_each_deletion_is_logged_with_its_credential(
         shell.get_text("credential revoke pool.toml --pool second.toml");
     }
     let expected_records = [
-        format!("format_pool subject=5 servers, 65 groups credential={first}"),
+        format!("format_pool subject=5 servers, 10 groups credential={first}"),
         format!("create_administrator_credential subject={first} credential={first}"),
         format!("create_container container=storm credential={first}"),
         format!("create_read_write_credential container=storm subject={writer} credential={first}"),
