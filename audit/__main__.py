@@ -28,7 +28,11 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--servers", type=int, default=20, help="the size of the local pool")
     record.add_argument("--duration", type=float, default=0, help="repeat the faults for this many seconds")
     record.add_argument("--seed", type=int, default=1)
-    record.add_argument("--redundancy", default="16+2", help="as for `epochstore container create`")
+    record.add_argument(
+        "--redundancy",
+        default="16+2",
+        help="as for `epochstore container create`; with K+3 or 4x, three servers fail together",
+    )
     record.add_argument("--replicate-below", default="0", help="as for `epochstore container create`")
     record.add_argument("--compression", default="auto", help="as for `epochstore container create`")
     record.add_argument("--compressible", action="store_true", help="write checkpoints whose values compress")
@@ -91,6 +95,8 @@ def run_audit() -> int:
             ),
             arguments.large_index,
             arguments.compressible,
+            # Until its witness has the index, a group tolerates only two failures.
+            3 if arguments.redundancy.lower().endswith(("+3", "4x")) and not arguments.large_index else 2,
         )
         try:
             record_history(settings)

@@ -50,12 +50,19 @@ class FaultInjector:
     """Injects one fault at a time. Without `servers`, it has client faults only.
 
     With `has_prior_failover`, another server restarts or starts to drain just before each server fault.
+    `failure_count` servers fail together.
     """
 
     def __init__(
-        self, log: CallLog, clients: ClientProcesses, servers: LocalServers | None, seed: int, has_prior_failover: bool
+        self,
+        log: CallLog,
+        clients: ClientProcesses,
+        servers: LocalServers | None,
+        seed: int,
+        has_prior_failover: bool,
+        failure_count: int,
     ) -> None:
-        self._has_prior_failover = has_prior_failover
+        self._has_prior_failover, self._failure_count = has_prior_failover, failure_count
         self._log, self._clients, self._servers = log, clients, servers
         self._generator = random.Random(seed)
 
@@ -115,14 +122,14 @@ class FaultInjector:
         if name.endswith("-leader"):
             name, leader_index = name.removesuffix("-leader"), servers.find_service_leader()
             indexes = sorted(indexes, key=lambda index: index != leader_index)
-        pair = indexes[:2]
+        victims = servers.select_failing_servers(indexes, self._failure_count)
         # From below the failure detector's delay to beyond the start of rebuild.
         seconds = self._generator.choice([0.2, 1.0, 3.0, 8.0])
         if name == "pause" or name in PARTITION_KINDS:
-            with _disconnect_servers(servers, name, pair):
+            with _disconnect_servers(servers, name, victims):
                 time.sleep(seconds + 1)
         elif name in SLOW_FAULTS:
-            self._fail_beside_slow_server(servers, name, indexes[0], indexes[1:3], seconds)
+            self._fail_beside_slow_server(servers, name, indexes[0], indexes[1:], seconds)
         elif name == "congestion":
             # Payloads wait for grants and replies are paced, so these clients stop while they hold a share of a link.
             with servers.limit_links(dict.fromkeys(indexes, _LINK_MBIT_RATE)):
@@ -131,7 +138,9 @@ class FaultInjector:
         elif name == "flap":
             for _ in range(_FLAP_COUNT):
                 kind = self._generator.choice(("pause", *PARTITION_KINDS))
-                with _disconnect_servers(servers, kind, self._generator.sample(pair, self._generator.randint(1, 2))):
+                with _disconnect_servers(
+                    servers, kind, self._generator.sample(victims, self._generator.randint(1, len(victims)))
+                ):
                     time.sleep(self._generator.uniform(0.2, 2.5))
                 time.sleep(self._generator.uniform(0.05, 1.5))
         elif name == "drain":
@@ -139,26 +148,31 @@ class FaultInjector:
             time.sleep(seconds)
             servers.run_pool_command("reintegrate", indexes[0])
         elif name == "kill-twice":
-            servers.kill_servers(pair)
+            servers.kill_servers(victims)
             servers.wait_for_recovery()
             # Automatic exclusion pauses at a quarter of the pool, or at three servers.
-            later_indexes = indexes[2 : min(4, max(3, servers.count // 4))]
+            later_count = min(len(victims), max(3, servers.count // 4) - len(victims))
+            remaining_indexes = [index for index in indexes if index not in victims]
+            later_indexes = servers.select_failing_servers(remaining_indexes, later_count)
             servers.kill_servers(later_indexes)
             time.sleep(seconds)
-            servers.start_servers(pair + later_indexes)
+            servers.start_servers(victims + later_indexes)
         elif name == "staggered":
-            self._fail_in_turn(servers, pair, seconds)
+            self._fail_in_turn(servers, victims, seconds)
         elif name == "kill-all":
             with self._log.record_call("outage"):
                 servers.kill_servers(indexes)
                 time.sleep(min(seconds, 1))
                 servers.start_servers(indexes[2:])
                 servers.wait_for_recovery()
-            for index in pair:
+            # After a restart of all servers, a group needs two of its four logs, whatever the parity count.
+            for index in indexes[:2]:
                 servers.empty_disk(index)
-            servers.start_servers(pair)
+            servers.start_servers(indexes[:2])
         elif name == "kill-many":
-            killed_indexes = indexes[: self._generator.randint(3, max(3, servers.count // 2))]
+            killed_indexes = indexes[
+                : self._generator.randint(len(victims) + 1, max(len(victims) + 1, servers.count // 2))
+            ]
             with self._log.record_call("outage"):
                 servers.kill_servers(killed_indexes)
                 self._clients.wait_for_exit(self._clients.start_client("probe"))
@@ -167,12 +181,12 @@ class FaultInjector:
                 servers.start_servers(killed_indexes)
                 servers.wait_for_recovery()
         else:
-            self._restart_pair(servers, name, pair, seconds)
+            self._restart_servers(servers, name, victims, seconds)
 
     def _fail_beside_slow_server(
-        self, servers: LocalServers, name: str, slow_index: int, pair: list[int], seconds: float
+        self, servers: LocalServers, name: str, slow_index: int, candidates: list[int], seconds: float
     ) -> None:
-        """A slow server is no failure, so `pair` loses its disks during or after the move of that server's roles."""
+        """A slow server is no failure, so others lose their disks during or after the move of that server's roles."""
         condition: contextlib.AbstractContextManager[None]
         if name == "slow-process":
             condition = throttle_server(servers, slow_index)
@@ -184,28 +198,30 @@ class FaultInjector:
         with condition:
             servers.wait_for_slow_state(slow_index, _SLOW_STATE_TIMEOUT_SECONDS)
             time.sleep(self._generator.choice([0, 0.3, 3.0]))
-            self._restart_pair(servers, "empty-disk", pair, seconds)
+            victims = servers.select_failing_servers(candidates, self._failure_count)
+            self._restart_servers(servers, "empty-disk", victims, seconds)
 
-    def _fail_in_turn(self, servers: LocalServers, pair: list[int], seconds: float) -> None:
-        """Kill the second server during or just after the first one's failover. Their disks become old or empty."""
-        for index in pair:
+    def _fail_in_turn(self, servers: LocalServers, victims: list[int], seconds: float) -> None:
+        """Kill each server during or just after the previous one's failover. Their disks become old or empty."""
+        for index in victims:
             servers.save_disk(index)
-        for index, delay in zip(pair, [self._generator.choice([0.05, 0.1, 0.3, 2.0]), seconds], strict=True):
+        delays = [self._generator.choice([0.05, 0.1, 0.3, 2.0]) for _ in victims[1:]]
+        for index, delay in zip(victims, [*delays, seconds], strict=True):
             servers.kill_servers([index])
             time.sleep(delay)
-        for index in pair:
+        for index in victims:
             restore_disk(servers, index)
             if self._generator.random() < 0.5:
                 servers.empty_disk(index)
-        servers.start_servers(pair)
+        servers.start_servers(victims)
 
-    def _restart_pair(self, servers: LocalServers, name: str, pair: list[int], seconds: float) -> None:
+    def _restart_servers(self, servers: LocalServers, name: str, victims: list[int], seconds: float) -> None:
         if name == "old-disk":
-            for index in pair:
+            for index in victims:
                 servers.save_disk(index)
             time.sleep(self._generator.uniform(1, 5))
-        servers.kill_servers(pair)
-        for index in pair:
+        servers.kill_servers(victims)
+        for index in victims:
             if name == "old-disk":
                 restore_disk(servers, index)
             elif name == "empty-disk":
@@ -213,7 +229,7 @@ class FaultInjector:
             elif name == "corrupt-disk":
                 corrupt_disk(servers, index, random.Random(self._generator.random()))
         time.sleep(seconds)
-        servers.start_servers(pair)
+        servers.start_servers(victims)
         if name == "corrupt-disk":
             # Corruption counts as a failure of its server until it has been found.
             servers.wait_for_recovery()

@@ -58,6 +58,7 @@ class Settings:
     container_flags: tuple[str, ...] = ()
     has_large_index: bool = False
     is_compressible: bool = False
+    failure_count: int = 2
 
 
 def record_history(settings: Settings) -> None:
@@ -88,7 +89,7 @@ def record_history(settings: Settings) -> None:
         clients = ClientProcesses(log, settings.directory, pool_path, container_prefix, settings.seed)
         stack.callback(clients.close)
         _wait_for_first_checkpoint(clients, settings.directory)
-        injector = FaultInjector(log, clients, servers, settings.seed, settings.has_large_index)
+        injector = FaultInjector(log, clients, servers, settings.seed, settings.has_large_index, settings.failure_count)
         _inject_faults(settings, clients, injector)
 
         (settings.directory / STOP_FILE_NAME).touch()

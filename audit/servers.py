@@ -96,6 +96,12 @@ class LocalServers(ServerProcesses):
         """Return the index of the pool service's leader. A local server's id is its index."""
         return int(self.pool.get_status()["service_leader"])
 
+    def select_failing_servers(self, indexes: list[int], count: int) -> list[int]:
+        """Return the first `count` of `indexes`, but at most two voters, which is what the pool service tolerates."""
+        voters = self.pool.get_status()["service_voters"] if count > _VOTER_COUNT // 2 else []
+        spared_voters = [index for index in indexes if index in voters][_VOTER_COUNT // 2 :]
+        return [index for index in indexes if index not in spared_voters][:count]
+
     def close(self) -> None:
         self.kill_servers(list(self.processes))
         event_counts: Counter[str] = Counter()

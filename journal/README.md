@@ -61,6 +61,7 @@ current ones.
 - [client-failure-handling](client-failure-handling.md): telling a failed server from overload and from a suspended client.
 - [hedged-reads](hedged-reads.md): when a read decodes around a late or slow holder, and the budget.
 - [slow-members](slow-members.md): how the pool decides that a server is slow; substitutes and readmission.
+- [three-parities](three-parities.md): 15+3 within the old formats, and what the index and the voters limit.
 - [coding-and-checksums](coding-and-checksums.md): the fragment format, and the verification of decoded bytes.
 - [transport](transport.md): batching, receive buffers and stalled peers.
 - [deep-packing](deep-packing.md): packs in flight, groups per array, and packed cross-group commits.

@@ -46,7 +46,8 @@ class Pool(Handle[_native.Pool]):
     ) -> Run:
         """Open a container. With `create`, which any number of ranks may pass at once, create it if it is missing.
 
-        A new container takes `redundancy` (`"16+2"` by default, `"K+2"` or `"3x"`), and `history_window`, the seconds
+        A new container takes `redundancy` (`"16+2"` by default, `"K+2"`, `"K+3"`, `"3x"` or `"4x"`),
+        and `history_window`, the seconds
         for which overwritten versions stay readable by epoch unless the pool is short of space (10 by default).
         `compression` (`"auto"` by default, `"none"` or `"max"`) applies to the values of its checkpoints.
         """

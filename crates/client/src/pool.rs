@@ -141,6 +141,7 @@ impl Pool {
     /// Creates a container. Fails with [`Error::AlreadyExists`] if the name is taken.
     pub async fn create_container(&self, name: &str, options: ContainerOptions) -> Result<Container> {
         validate_name("container", name)?;
+        options.redundancy.validate()?;
         let request = PoolRequest::CreateContainer { token: draw_random_id()?, name: name.into(), options };
         let record = request_container(self.get_session(), request).await?;
         Ok(Container::from_record(self, &record))

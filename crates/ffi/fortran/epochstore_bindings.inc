@@ -124,6 +124,12 @@ module epochstore_bindings
       integer(c_int64_t), value :: handle
     end function
 
+    integer(c_int) function c_create_container(pool_file, name, redundancy) bind(c, name='epochstore_create_container')
+      import
+      type(c_ptr), value :: pool_file
+      character(kind=c_char), intent(in) :: name(*), redundancy(*)
+    end function
+
     integer(c_int) function c_open_run(pool_file, name, flags, run) bind(c, name='epochstore_open_run')
       import
       type(c_ptr), value :: pool_file

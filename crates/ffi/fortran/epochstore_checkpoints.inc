@@ -10,7 +10,7 @@ module epochstore_checkpoints
   public :: epochstore_export_checkpoint, epochstore_attach_checkpoint, epochstore_flush, epochstore_commit
   public :: epochstore_start_commit, epochstore_abort, epochstore_wait_for_gets, epochstore_close
   public :: epochstore_set_writer_count, epochstore_start_shared_commit, epochstore_test_commit
-  public :: epochstore_wait_for_commit
+  public :: epochstore_wait_for_commit, epochstore_create_container
 
   type, public :: epochstore_checkpoint_entry
     integer(c_int64_t) :: id, step
@@ -18,6 +18,16 @@ module epochstore_checkpoints
   end type
 
 contains
+
+  subroutine epochstore_create_container(name, redundancy, pool_file, status)
+    character(*), intent(in) :: name, redundancy
+    character(*), intent(in), optional :: pool_file
+    integer, intent(out), optional :: status
+    type(arena_t) :: arena
+    integer(c_int) :: code
+    code = c_create_container(arena%store_text(pool_file), terminate_text(name), terminate_text(redundancy))
+    call report_status(code, status)
+  end subroutine
 
   subroutine epochstore_open_run(name, run, pool_file, create, status, put_buffer_bytes, get_buffer_bytes, thread_count)
     character(*), intent(in) :: name

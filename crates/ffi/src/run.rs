@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use epochstore_client::{Blocking, Pool, PoolFile, SessionOptions};
+use epochstore_client::{Blocking, ContainerOptions, Error, Pool, PoolFile, SessionOptions};
 use epochstore_dataset::{CheckpointBase, CheckpointSelector, Run};
 
 use crate::arguments::{borrow_output, has_flag, read_optional_text, read_text, require_pointer, reset_output};
@@ -103,10 +103,38 @@ fn convert_options(options: Options) -> Result<(SessionOptions, usize)> {
 pub(crate) fn connect_pool(path: Option<&str>, options: Options) -> Result<Blocking<Pool>> {
     let path = path.map(PathBuf::from).or_else(|| std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from));
     let path = path.ok_or_else(|| reject_argument("no pool_file is given, and EPOCHSTORE_POOL is not set"))?;
-    let (pool_file, (options, thread_count)) =
-        (PoolFile::load(&path).map_err(epochstore_client::Error::from)?, convert_options(options)?);
+    let (pool_file, (options, thread_count)) = (PoolFile::load(&path).map_err(Error::from)?, convert_options(options)?);
     claim_process();
     Ok(Blocking::connect_shared(pool_file, options, thread_count)?)
+}
+
+/// Creates the container `name` for a run or a file system, with `redundancy`: "K+2" (K up to 16), "K+3" (K up to 15), "3x"
+/// or "4x". Any number of ranks may call it. It fails with EPOCHSTORE_ERROR_ALREADY_EXISTS only if the container exists
+/// with another redundancy. A NULL `pool_file` stands for the environment variable EPOCHSTORE_POOL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_create_container(
+    pool_file: *const c_char,
+    name: *const c_char,
+    redundancy: *const c_char,
+) -> c_int {
+    run_call(|| {
+        // SAFETY: the crate's contract.
+        let (path, name, redundancy) = unsafe {
+            (
+                read_optional_text("pool_file", pool_file)?,
+                read_text("name", name)?,
+                read_text("redundancy", redundancy)?,
+            )
+        };
+        let redundancy = redundancy.parse().map_err(Error::from)?;
+        let (pool, options) =
+            (connect_pool(path, Options::default())?, ContainerOptions { redundancy, ..Default::default() });
+        let actual = pool.block_on(pool.open_or_create_container(name, options))?.get_options().redundancy;
+        if actual != redundancy {
+            return Err(Error::AlreadyExists(format!("container {name:?} with redundancy={actual}")).into());
+        }
+        Ok(())
+    })
 }
 
 /// Opens the run in the container `name`. Open runs and file systems with equal pool files and options share one

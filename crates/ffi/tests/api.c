@@ -152,6 +152,11 @@ static void test_bad_arguments(void) {
     CHECK_ERROR(epochstore_open_checkpoint(run, NULL, &other), NOT_FOUND, "no complete checkpoint");
     CHECK(other == 0);
     CHECK_ERROR(epochstore_open_run(NULL, "absent", 0, &other), NOT_FOUND, "absent");
+    CHECK_OK(epochstore_create_container(NULL, "three-parities", "15+3"));
+    CHECK_OK(epochstore_create_container(NULL, "three-parities", "15+3"));
+    CHECK_ERROR(epochstore_create_container(NULL, "three-parities", "16+2"), ALREADY_EXISTS, "redundancy=15+3");
+    CHECK_ERROR(epochstore_create_container(NULL, "absent", "16+3"), INVALID_ARGUMENT, "K+3");
+    CHECK_ERROR(epochstore_create_container(NULL, "absent", NULL), INVALID_ARGUMENT, "redundancy is NULL");
     CHECK_ERROR(epochstore_open_run(NULL, NULL, 0, &other), INVALID_ARGUMENT, "name is NULL");
     CHECK_ERROR(epochstore_open_run(NULL, "\xff", 0, &other), INVALID_ARGUMENT, "UTF-8");
     CHECK_ERROR(epochstore_open_run(NULL, "absent", 0, NULL), INVALID_ARGUMENT, "run is NULL");

@@ -7,6 +7,9 @@ program api
   integer(epochstore_handle) :: run, checkpoint
   integer :: status
 
+  call epochstore_create_container('fortran-copies', '4x')
+  call epochstore_open_run('fortran-copies', run)
+  call epochstore_close(run)
   call epochstore_open_run('fortran', run, create=.true.)
   call test_sections()
   call test_types()

@@ -179,6 +179,23 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn three_parities_are_kept_and_block_only_at_four_losses() {
+        let plan = |server_count: u32, states: &[ServerState]| {
+            let stripe = create_stripe(server_count, server_count.min(18) as u8 - 2);
+            let stripe =
+                StripeLocation { shape: Redundancy::new(stripe.shape.data_count - 1, 3).create_shape(9), ..stripe };
+            let states = Vec::from_iter(stripe.holders.iter().copied().zip(states.iter().copied()));
+            plan_repair(&create_placement(server_count, &states), GROUP, &stripe, &[])
+        };
+        assert!(matches!(plan(36, &[ServerState::Down; 3]), RepairPlan::Move(moves) if moves.len() == 3));
+        assert_eq!(plan(36, &[ServerState::Down; 4]), RepairPlan::Blocked);
+        assert_eq!(plan(18, &[ServerState::Down; 3]), RepairPlan::Rewrite(Redundancy::new(12, 3)));
+        assert_eq!(plan(6, &[ServerState::Down; 3]), RepairPlan::Blocked);
+        // The slow server is needed for the fourth copy.
+        assert_eq!(plan(5, &[ServerState::Down, ServerState::Slow]), RepairPlan::Rewrite(Redundancy::new(1, 3)));
+    }
+
+    #[test]
     fn three_unreadable_fragments_block_the_repair_and_none_counts_twice() {
         let stripe = create_stripe(36, 16);
         let placement = create_placement(36, &[0, 1].map(|index| (stripe.holders[index], ServerState::Down)));

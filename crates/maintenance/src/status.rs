@@ -105,6 +105,9 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             status.last_lost_container = view.last_lost_container;
             for (container, &HolderList { ref holders, parity_count, stripe_count }) in view.index.iter_holder_lists() {
                 status.holders.extend(holders.iter());
+                if layout.members.len() <= parity_count.into() {
+                    status.rebuild_obstacle = Some(format!("{parity_count} parities need more servers than are up"));
+                }
                 record_redundancy(&mut status, &placement, (container, holders, parity_count), &[], stripe_count);
                 if count_unreadable_fragments(map, holders, &[]) > 0 && !has_failed_holder(map, holders, &[]) {
                     status.deferred_stripe_count += stripe_count;

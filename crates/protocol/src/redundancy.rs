@@ -97,14 +97,17 @@ impl FromStr for Redundancy {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let redundancy = match text.to_ascii_lowercase().as_str() {
-            "3x" => Some(Self::new(1, 2)),
-            other => other.strip_suffix("+2").and_then(|count| Some(Self::new(count.parse().ok()?, 2))),
+        let redundancy = match text {
+            "3x" | "3X" => Some(Self::new(1, 2)),
+            "4x" | "4X" => Some(Self::new(1, 3)),
+            _ => text
+                .rsplit_once('+')
+                .and_then(|(data, parity)| Some(Self::new(data.parse().ok()?, parity.parse().ok()?))),
         };
         redundancy.filter(|redundancy| redundancy.validate().is_ok()).ok_or_else(|| {
             Error::InvalidArgument(format!(
-                "redundancy must be 3x or K+2 with K from 1 to {DATA_FRAGMENT_COUNT_MAX}, got {text:?}; \
-                 every stripe has exactly two parities"
+                "redundancy must be K+2 with K from 1 to 16, K+3 with K from 1 to 15, 3x or 4x, got {text:?}; \
+                 a stripe has two or three parities, and at most {MEMBER_COUNT_MAX} fragments"
             ))
         })
     }
@@ -123,6 +126,16 @@ impl fmt::Display for Redundancy {
 mod tests {
     use super::*;
     use crate::{decode, encode};
+
+    #[test]
+    fn text_is_parsed_and_printed() {
+        for (text, expected) in [("16+2", "16+2"), ("15+3", "15+3"), ("3X", "3x"), ("4x", "4x"), ("1+3", "4x")] {
+            assert_eq!(text.parse::<Redundancy>().unwrap().to_string(), expected);
+        }
+        for text in ["16+3", "17+2", "0+3", "14+4", "4+1", "5x", "2x", "+3", "3+", "129+2", "1+2+3", ""] {
+            assert!(matches!(text.parse::<Redundancy>(), Err(Error::InvalidArgument(_))), "{text}");
+        }
+    }
 
     #[test]
     fn two_parities_keep_the_encoding_of_format_5_and_invalid_counts_stay_invalid() {

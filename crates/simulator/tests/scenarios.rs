@@ -6,7 +6,7 @@ use epochstore_group::{HostOptions, InjectedFault};
 use epochstore_protocol::list_uncovered_sides;
 use epochstore_simulator::{
     Counters, DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, LIVE_DEVICE_FAULT_SEEDS, MAINTENANCE_SEEDS,
-    TABLE_SEEDS, TINY_THRESHOLD_SEEDS, run_scenario,
+    TABLE_SEEDS, THREE_PARITY_SEEDS, TINY_THRESHOLD_SEEDS, run_scenario,
 };
 
 const SEED_COUNT: u64 = 90;
@@ -14,6 +14,7 @@ const FILE_SEED_COUNT: u64 = 40;
 const LIMITED_LINK_SEED_COUNT: usize = 20;
 const LIVE_DEVICE_FAULT_SEED_COUNT: usize = 12;
 const TABLE_SEED_COUNT: usize = 12;
+const THREE_PARITY_SEED_COUNT: usize = 16;
 const MAINTENANCE_SEED_COUNT: usize = 12;
 const REPEATED_SEED_COUNT: u64 = 9;
 /// The search for a deliberate bug stops at the first seed that detects it, which is normally below 50.
@@ -166,6 +167,16 @@ fn seeds_with_maintenance_windows_pass() {
     let counters: Counters =
         MAINTENANCE_SEEDS.take(MAINTENANCE_SEED_COUNT).flat_map(|seed| run(seed).counters).collect();
     for event in ["fault: maintenance window", "server stopped for maintenance", "window ended without a server"] {
+        assert!(counters.contains_key(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn seeds_with_three_parities_pass() {
+    let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
+    let counters: Counters =
+        THREE_PARITY_SEEDS.take(THREE_PARITY_SEED_COUNT).flat_map(|seed| run(seed).counters).collect();
+    for event in ["fault: three replicas destroyed", "fault: three servers destroyed", "degraded read", "checkpoint"] {
         assert!(counters.contains_key(event), "no seed reached {event:?}");
     }
 }

@@ -17,7 +17,7 @@ pub enum Command {
     Create {
         /// The name, without a slash
         name: String,
-        /// K+2 erasure coding with K from 1 to 16, or 3x for three copies
+        /// Erasure coding as K+2 (K up to 16) or K+3 (K up to 15), or 3x or 4x for that many copies
         #[arg(long, default_value_t)]
         redundancy: Redundancy,
         /// Lossless compression of checkpoints: auto (the fastest checkpoint), none, or max (the fewest bytes)
@@ -26,7 +26,7 @@ pub enum Command {
         /// How long overwritten versions stay readable without a snapshot [default: 10]
         #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
         history_window: Option<Duration>,
-        /// Store smaller writes as three copies, and encode them later. This costs disk bandwidth and saves messages
+        /// Store smaller writes as copies, one more than the parities, and encode them later. This costs disk bandwidth and saves messages
         #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "0")]
         replicate_below: u64,
         /// The most bytes that it may store, parity included [default: no limit]

@@ -22,7 +22,8 @@ fn invalid_arguments_are_named() {
         ("get storm", "CONTAINER/ARRAY"),
         ("get storm/a --length 5parsecs", "expected a size"),
         ("get storm/a --snapshot s --epoch 1", "cannot be used with"),
-        ("container create storm --redundancy 16+3", "two parities"),
+        ("container create storm --redundancy 16+3", "K+3 with K from 1 to 15"),
+        ("container create storm --redundancy 14+4", "two or three parities"),
         ("wait --timeout soon", "expected seconds"),
         ("credential revoke 12", "16 hexadecimal digits"),
     ] {

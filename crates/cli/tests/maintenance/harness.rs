@@ -12,7 +12,7 @@ use epochstore_local_cluster::{ClusterOptions, StartOptions, TemporaryCluster};
 use epochstore_placement::locate_chunk;
 use epochstore_protocol::{
     ChunkBox, ChunkRegion, Epoch, FragmentId, FragmentRequest, GroupReply, GroupRequest, Query, QueryResult, ReadEpoch,
-    Result, StripeLocation, StripeScope,
+    Redundancy, Result, StripeLocation, StripeScope,
 };
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
@@ -47,11 +47,16 @@ impl TestPool {
     }
 
     pub async fn start(options: ClusterOptions) -> Self {
+        Self::start_with_redundancy(options, Redundancy::DEFAULT).await
+    }
+
+    pub async fn start_with_redundancy(options: ClusterOptions, redundancy: Redundancy) -> Self {
         let slot = CLUSTER_SLOTS.acquire().await.unwrap();
         let options = ClusterOptions { group_count: Some(options.server_count as u16), ..options };
         let cluster = start_cluster(&options);
         let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
-        let options = ContainerOptions { history_window: Duration::from_secs(1), ..ContainerOptions::default() };
+        let options =
+            ContainerOptions { redundancy, history_window: Duration::from_secs(1), ..ContainerOptions::default() };
         let container = pool.create_container("storm", options).await.unwrap();
         let definition = ArrayDefinition::new_byte_array().with_chunk_bytes(CHUNK_BYTES as u64).unwrap();
         let array = container.create_array("field", definition).await.unwrap();

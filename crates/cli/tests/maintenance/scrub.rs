@@ -4,9 +4,9 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use epochstore_client::Pool;
-use epochstore_local_cluster::SERVER_KEY_FILE_NAME;
+use epochstore_local_cluster::{ClusterOptions, SERVER_KEY_FILE_NAME};
 use epochstore_protocol::{
-    CopyId, Error, FragmentId, FragmentRequest, Request, StripeLocation, StripeScope, StripeShape,
+    CopyId, Error, FragmentId, FragmentRequest, Redundancy, Request, StripeLocation, StripeScope, StripeShape,
 };
 use epochstore_stripe::encode_stripe;
 use epochstore_transport::Connector;
@@ -37,6 +37,44 @@ async fn corrupt_fragment(test: &TestPool, scope: StripeScope, stripe: &StripeLo
         }
     }
     assert!(match_count > 0, "fragment {index} of {stripe:?} is not in its holder's files");
+}
+
+/// Replaces a parity fragment with that of another payload, whose checksums are valid.
+async fn store_wrong_parity(test: &mut TestPool, scope: StripeScope, stripe: &StripeLocation, index: u8) {
+    let other_payload = test.create_payload(stripe.shape.payload_bytes as usize);
+    let wrong_parity = encode_stripe(stripe.id, stripe.shape, &[other_payload]).remove(index.into());
+    let copy = CopyId { fragment: FragmentId { stripe: stripe.id, index }, generation: stripe.id.generation };
+    let (session, holder) = (test.pool.get_session(), stripe.holders[usize::from(index)]);
+    session.call_holder(holder, scope, FragmentRequest::Store(copy, 0), wrong_parity.parts).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_scrub_repairs_three_damaged_fragments_of_three_parities() {
+    let options = ClusterOptions { server_count: 8, ..ClusterOptions::default() };
+    let mut test = TestPool::start_with_redundancy(options, Redundancy::new(15, 3)).await;
+    test.overwrite_array().await;
+    test.settle_and_audit().await;
+    let mut stripes = test.list_stripes().await;
+    assert!(stripes.iter().all(|(_, stripe)| stripe.shape.parity_count == 3));
+    stripes.retain(|(_, stripe)| stripe.holders.len() == 8 && stripe.shape.payload_bytes > 50_000);
+    stripes.dedup();
+    let damages: [(&[u8], &[u8]); 4] = [(&[0, 1, 3], &[]), (&[2, 5, 7], &[]), (&[0, 3], &[6]), (&[], &[5, 6, 7])];
+    let mut expected = Vec::new();
+    for ((scope, stripe), (corrupt_indexes, wrong_indexes)) in stripes[..damages.len()].iter().zip(damages) {
+        for &index in corrupt_indexes.iter().chain(wrong_indexes) {
+            expected.push((*scope, stripe, index, test.fetch_fragment(*scope, stripe, index).await.unwrap()));
+            match wrong_indexes.contains(&index) {
+                true => store_wrong_parity(&mut test, *scope, stripe, index).await,
+                false => corrupt_fragment(&test, *scope, stripe, index).await,
+            }
+        }
+    }
+    test.pool.scrub().await.unwrap();
+    test.pool.wait_until_settled(crate::harness::TIMEOUT, |_, _| {}).await.unwrap();
+    for (scope, stripe, index, bytes) in expected {
+        assert!(test.fetch_fragment(scope, stripe, index).await.unwrap() == bytes, "fragment {index} of {stripe:?}");
+    }
+    test.settle_and_audit().await;
 }
 
 #[tokio::test]
@@ -84,11 +122,7 @@ async fn a_scrub_repairs_wrong_parity_under_a_valid_checksum() {
     let (mut test, scope, stripe) = start_with_wide_stripe().await;
     let index = stripe.shape.data_count;
     let expected = test.fetch_fragment(scope, &stripe, index).await.unwrap();
-    let other_payload = test.create_payload(stripe.shape.payload_bytes as usize);
-    let wrong_parity = encode_stripe(stripe.id, stripe.shape, &[other_payload]).remove(index.into());
-    let copy = CopyId { fragment: FragmentId { stripe: stripe.id, index }, generation: stripe.id.generation };
-    let (session, holder) = (test.pool.get_session(), stripe.holders[usize::from(index)]);
-    session.call_holder(holder, scope, FragmentRequest::Store(copy, 0), wrong_parity.parts).await.unwrap();
+    store_wrong_parity(&mut test, scope, &stripe, index).await;
     assert!(test.fetch_fragment(scope, &stripe, index).await.unwrap() != expected);
     test.pool.scrub().await.unwrap();
     assert_eq!(test.settle_and_audit().await.corrupt_fragment_count, 1);

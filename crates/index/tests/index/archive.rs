@@ -250,6 +250,10 @@ impl Simulation {
         self.plain.last_sequence += 1;
         let mut stripe =
             make_stripe(self.plain.last_sequence, *[MIB, MIB, 100 * KIB + 1].choose(&mut self.rng).unwrap());
+        // It keeps its width, so stripes with either parity count have the same holders.
+        if stripe.id.sequence % 5 < 2 {
+            stripe.shape = Redundancy::new(stripe.shape.data_count - 1, 3).create_shape(stripe.shape.payload_bytes);
+        }
         stripe.id.generation.0 += stripe.id.sequence / 20;
         stripe.id.client = *[0, 5, u64::MAX].choose(&mut self.rng).unwrap();
         stripe

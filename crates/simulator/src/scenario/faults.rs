@@ -2,6 +2,7 @@
 //!
 //! Any server can crash, pause or be cut off at any time, all at once too. Only the scenario's unreliable servers, at
 //! most two, ever lose data: both can lose a device, or return empty or never, and the first also with an old disk.
+//! With three parities, a third one loses fragments but no index replica, since all four replicas can restart at once.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -73,6 +74,43 @@ impl FaultInjector {
         }
     }
 
+    fn start_clients(world: &Rc<World>) -> Rc<Self> {
+        let clients = (0..CLIENT_COUNT).map(|_| Client::start_process(world)).collect();
+        Rc::new(Self { clients: RefCell::new(clients), ..Self::new(world.clone()) })
+    }
+
+    /// Destroys three servers of a recovered pool under load. They are often three index replicas of one group.
+    pub async fn run_triple_failure(world: Rc<World>) {
+        world.is_fault_phase.set(true);
+        world.has_load.set(true);
+        let injector = Self::start_clients(&world);
+        world.sleep_for(world.draw_duration(100..1000)).await;
+        let groups = world.get_cluster().list_groups();
+        let replicas = world.get_cluster().get_replicas(groups[world.draw_number(0..groups.len())]);
+        let are_replicas = world.draw_bool(0.5);
+        let mut candidates = if are_replicas { replicas } else { world.get_cluster().list_servers() };
+        let delay_milliseconds_max = if world.draw_bool(0.5) { 1 } else { 200 };
+        for _ in 0..3 {
+            injector.crash_server(candidates.swap_remove(world.draw_number(0..candidates.len())));
+            world.sleep_for(world.draw_duration(0..delay_milliseconds_max)).await;
+        }
+        world.count_event(if are_replicas {
+            "fault: three replicas destroyed"
+        } else {
+            "fault: three servers destroyed"
+        });
+        for _ in 0..10 {
+            world.sleep_for(world.draw_duration(0..400)).await;
+            injector.update_membership();
+        }
+        injector.end_faults().await;
+    }
+
+    /// Returns whether `server` may lose index replicas, if it is unreliable.
+    fn may_lose_replicas(&self, server: ServerId) -> bool {
+        self.world.parameters.unreliable_servers.get(2) != Some(&server)
+    }
+
     /// Runs the workload under faults, then ends every fault that can end.
     pub async fn run_fault_phase(world: Rc<World>) {
         world.is_fault_phase.set(true);
@@ -81,8 +119,7 @@ impl FaultInjector {
         if world.parameters.has_checkpoints {
             world.spawn_task(checkpoints::run_workload(world.clone()));
         }
-        let clients = (0..CLIENT_COUNT).map(|_| Client::start_process(&world)).collect();
-        let injector = Rc::new(Self { clients: RefCell::new(clients), ..Self::new(world.clone()) });
+        let injector = Self::start_clients(&world);
         let end_time = world.get_time() + world.parameters.fault_phase_duration;
         while world.get_time() < end_time || injector.active_fault_count.get() > 0 {
             world.sleep_for(world.draw_duration(0..100)).await;
@@ -202,7 +239,9 @@ impl FaultInjector {
         let (server, device_index) = (servers[world.draw_number(0..servers.len())], world.draw_number(0..DEVICE_COUNT));
         self.crash_server(server);
         let replicas: Disk = (world.get_cluster().get_server(server).disk)
-            .extract_if(.., |key, _| usize::from(key.group.0) % DEVICE_COUNT == device_index)
+            .extract_if(.., |key, _| {
+                self.may_lose_replicas(server) && usize::from(key.group.0) % DEVICE_COUNT == device_index
+            })
             .collect();
         let fragments = world.get_store(server).detach_device(device_index, DEVICE_COUNT);
         self.restart_server(server, world.draw_duration(0..100)).await;
@@ -293,6 +332,7 @@ impl FaultInjector {
                 self.cut_power(&[]).await;
                 "fault: power loss"
             }
+            19 if world.parameters.has_three_parities => return,
             19 => {
                 self.cut_power(unreliable_servers).await;
                 "fault: power loss with servers that never return"
@@ -434,7 +474,9 @@ impl FaultInjector {
 
     async fn replace_disk(&self, server: ServerId, (disk, fragments): (Disk, FragmentImage), delay: Duration) {
         self.crash_server(server);
-        self.world.get_cluster().get_server(server).disk = disk;
+        if self.may_lose_replicas(server) {
+            self.world.get_cluster().get_server(server).disk = disk;
+        }
         self.world.get_store(server).restore_image(fragments);
         self.restart_server(server, delay).await;
     }

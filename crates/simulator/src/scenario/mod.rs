@@ -78,6 +78,9 @@ pub const LIVE_DEVICE_FAULT_SEEDS: Range<u64> = 400_000_000..500_000_000;
 /// In these seeds, weights and drains change the placement table.
 pub const TABLE_SEEDS: Range<u64> = 300_000_000..400_000_000;
 
+/// In these seeds, stripes have three parities. Three servers lose fragments, and later any three are destroyed at once.
+pub const THREE_PARITY_SEEDS: Range<u64> = 200_000_000..300_000_000;
+
 /// In these seeds, servers stop during maintenance windows. The odd ones also change the placement table.
 pub const MAINTENANCE_SEEDS: Range<u64> = 100_000_000..200_000_000;
 
@@ -138,6 +141,7 @@ struct Parameters {
     pub has_files: bool,
     pub has_limited_links: bool,
     pub has_live_device_faults: bool,
+    pub has_three_parities: bool,
     pub has_table_changes: bool,
     pub has_maintenance_windows: bool,
     pub has_incremental_variable: bool,
@@ -186,14 +190,19 @@ fn choose_value<T: Copy>(rng: &mut StdRng, values: &[T]) -> T {
 fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<World> {
     let rng = &mut <StdRng as rand::SeedableRng>::seed_from_u64(!seed);
     let has_maintenance_windows = MAINTENANCE_SEEDS.contains(&seed);
-    let has_table_changes = TABLE_SEEDS.contains(&seed) || has_maintenance_windows && seed % 2 == 1;
+    let parity_count = if THREE_PARITY_SEEDS.contains(&seed) { 3 } else { 2 };
+    let has_table_changes =
+        TABLE_SEEDS.contains(&seed) || (has_maintenance_windows || parity_count == 3) && seed % 2 == 1;
     // Members move only in a pool with more servers than a group has.
-    let server_count = choose_value(
-        rng,
-        if has_table_changes || has_maintenance_windows { &[7, 10, 20, 24, 30] } else { &[5, 7, 7, 8, 8, 10, 20] },
-    );
+    let server_counts: &[u32] = match (has_table_changes || has_maintenance_windows, parity_count) {
+        (_, 3) => &[8, 10, 18, 20, 24],
+        (true, _) => &[7, 10, 20, 24, 30],
+        (false, _) => &[5, 7, 7, 8, 8, 10, 20],
+    };
+    let server_count = choose_value(rng, server_counts);
     // A pool of five can shrink to three replicas, of which only one may be lost.
-    let unreliable_servers = sample(rng, server_count as usize, if server_count == 5 { 1 } else { 2 });
+    let unreliable_servers =
+        sample(rng, server_count as usize, if server_count == 5 { 1 } else { parity_count.into() });
     // A checkpoint takes dozens of requests, so few complete unless faults are rare.
     let is_mild = seed % 3 == 2;
     let parameters = Parameters {
@@ -203,7 +212,8 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         has_checkpoints: seed < FILE_SEED_MIN && (is_mild || rng.random_bool(0.5)),
         has_files: seed >= FILE_SEED_MIN,
         has_limited_links: LIMITED_LINK_SEEDS.contains(&seed),
-        has_live_device_faults: LIVE_DEVICE_FAULT_SEEDS.contains(&seed),
+        has_live_device_faults: LIVE_DEVICE_FAULT_SEEDS.contains(&seed) || parity_count == 3 && seed % 4 >= 2,
+        has_three_parities: parity_count == 3,
         has_table_changes,
         has_maintenance_windows,
         has_incremental_variable: rng.random_bool(0.5),
@@ -238,7 +248,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         server_count,
         group_count: choose_value(rng, &[2, 3, 4]),
         container: ContainerOptions {
-            redundancy: Redundancy { data_count: choose_value(rng, &[1, 2, 3, 16]), parity_count: 2 },
+            redundancy: Redundancy::new(choose_value(rng, &[1, 2, 3, 18 - parity_count]), parity_count),
             history_window,
             ..ContainerOptions::default()
         },
@@ -263,6 +273,12 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
     verify_history(world)?;
     if world.parameters.has_maintenance_windows {
         run_quiet_window(world, executor)?;
+    }
+    if world.parameters.has_three_parities {
+        world.spawn_task(FaultInjector::run_triple_failure(world.clone()));
+        world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
+        verify_convergence(world)?;
+        verify_history(world)?;
     }
 
     run_client(world, executor, async |world, pool| {

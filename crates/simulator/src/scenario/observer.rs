@@ -114,6 +114,12 @@ impl Observer {
             return;
         }
         let shape = verify_fragment(fragment, bytes).expect("a session sends valid fragments");
+        if shape.parity_count != 2 + u8::from(world.parameters.has_three_parities) {
+            world.report_violation(format!(
+                "I2: stripe {} with {shape:?} lacks its container's parity count",
+                fragment.stripe
+            ));
+        }
         self.shapes.insert(fragment.stripe, shape);
         if let Some(earlier) = self.latest_stripes.insert((process, scope, shape.payload_bytes), fragment.stripe)
             && world.get_running_process().server.is_none()
