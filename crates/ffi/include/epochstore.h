@@ -237,6 +237,13 @@ int epochstore_set_error(int code, const char *message);
 // returns a failure that no other call has returned. Closing a reader includes epochstore_wait_for_gets().
 int epochstore_close(epochstore_handle handle);
 
+// Creates the container `name` for a run or a file system, with `redundancy`: "K+2" (K up to 16), "K+3" (K up to 15), "3x"
+// or "4x". Any number of ranks may call it. It fails with EPOCHSTORE_ERROR_ALREADY_EXISTS only if the container exists
+// with another redundancy. A NULL `pool_file` stands for the environment variable EPOCHSTORE_POOL.
+int epochstore_create_container(const char *pool_file,
+                                const char *name,
+                                const char *redundancy);
+
 // Opens the run in the container `name`. Open runs and file systems with equal pool files and options share one
 // connection and its background threads. A NULL `pool_file` stands for the environment variable EPOCHSTORE_POOL.
 // `flags` is 0 or EPOCHSTORE_CREATE.

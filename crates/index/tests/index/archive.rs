@@ -30,6 +30,7 @@ struct Simulation {
     /// The position of a scan, and the stripes that it has yet to return.
     scan: (StripeCursor, BTreeSet<StripeId>),
     archived_step_count: usize,
+    redundancy: Redundancy,
 }
 
 fn list_keys() -> Vec<ValueKey> {
@@ -51,11 +52,16 @@ fn list_all_stripes(index: &GroupIndex) -> Vec<StripeLocation> {
 
 impl Simulation {
     fn run(seed: u64, step_count: usize) -> Self {
+        Self::run_with_redundancy(seed, step_count, Redundancy::DEFAULT)
+    }
+
+    fn run_with_redundancy(seed: u64, step_count: usize, redundancy: Redundancy) -> Self {
         println!("seed={seed}");
         set_thread_thresholds((!seed.is_multiple_of(3)).then(|| TinyThresholds::new(seed)));
         let (plain, archiving, cursor, steps, swaps, freed, scan, archived_step_count) = Default::default();
         let rng = StdRng::seed_from_u64(seed);
-        let mut simulation = Self { rng, plain, archiving, cursor, steps, swaps, freed, scan, archived_step_count };
+        let mut simulation =
+            Self { rng, plain, archiving, cursor, steps, swaps, freed, scan, archived_step_count, redundancy };
         (0..step_count).for_each(|_| simulation.run_step());
         simulation
     }
@@ -138,9 +144,9 @@ impl Simulation {
 
     /// Returns whether either index had a step.
     fn run_retention_step(&mut self) -> bool {
-        let (retention, mut has_step) = (self.plain.retention.clone(), false);
+        let (retention, redundancy, mut has_step) = (self.plain.retention.clone(), self.redundancy, false);
         self.apply_to_both(|index| {
-            let step = index.plan_retention(CONTAINER, &retention, Redundancy::DEFAULT);
+            let step = index.plan_retention(CONTAINER, &retention, redundancy);
             has_step |= step.is_some();
             step.map_or_else(Vec::new, |step| index.apply_retention(&step))
         });
@@ -250,10 +256,7 @@ impl Simulation {
         self.plain.last_sequence += 1;
         let mut stripe =
             make_stripe(self.plain.last_sequence, *[MIB, MIB, 100 * KIB + 1].choose(&mut self.rng).unwrap());
-        // It keeps its width, so stripes with either parity count have the same holders.
-        if stripe.id.sequence % 5 < 2 {
-            stripe.shape = Redundancy::new(stripe.shape.data_count - 1, 3).create_shape(stripe.shape.payload_bytes);
-        }
+        stripe.shape = self.redundancy.limit_width(stripe.receipts.len()).create_shape(stripe.shape.payload_bytes);
         stripe.id.generation.0 += stripe.id.sequence / 20;
         stripe.id.client = *[0, 5, u64::MAX].choose(&mut self.rng).unwrap();
         stripe
@@ -317,6 +320,14 @@ fn a_damaged_archive_never_causes_a_panic() {
         }
     }
     assert!(accepted_count > 0);
+}
+
+/// The swaps add stripes with two parities, which can have the same holders.
+#[test]
+fn archived_stripes_keep_three_parities() {
+    let simulations = (0..10).map(|seed| Simulation::run_with_redundancy(seed, 300, Redundancy::new(15, 3)));
+    let archived_step_count: usize = simulations.map(|simulation| simulation.archived_step_count).sum();
+    assert!(archived_step_count > 300, "only {archived_step_count} steps had an archive");
 }
 
 #[test]

@@ -86,7 +86,8 @@ impl FaultInjector {
         let injector = Self::start_clients(&world);
         world.sleep_for(world.draw_duration(100..1000)).await;
         let groups = world.get_cluster().list_groups();
-        let replicas = world.get_cluster().get_replicas(groups[world.draw_number(0..groups.len())]);
+        let group = groups[world.draw_number(0..groups.len())];
+        let replicas = world.get_cluster().get_replicas(group);
         let are_replicas = world.draw_bool(0.5);
         let mut candidates = if are_replicas { replicas } else { world.get_cluster().list_servers() };
         let delay_milliseconds_max = if world.draw_bool(0.5) { 1 } else { 200 };

@@ -18,7 +18,7 @@ pub(super) fn try_encode_row(data: &[&[u8]], parities: &mut [&mut [u8]]) -> Opti
         && is_x86_feature_detected!("avx512bw")
         && is_x86_feature_detected!("vpclmulqdq")
         && is_x86_feature_detected!("gfni");
-    if !is_supported || parities[0].is_empty() || !parities[0].len().is_multiple_of(VECTOR_BYTES) {
+    if !is_supported || parities[0].len() < VECTOR_BYTES {
         return None;
     }
     match parities {
@@ -58,7 +58,7 @@ fn encode_row<const PARITY_COUNT: usize>(
     mut parities: [&mut [u8]; PARITY_COUNT],
 ) -> [u32; MEMBER_COUNT_MAX] {
     let length = parities[0].len();
-    assert!(data.len() + PARITY_COUNT <= MEMBER_COUNT_MAX && length.is_multiple_of(VECTOR_BYTES));
+    assert!(data.len() + PARITY_COUNT <= MEMBER_COUNT_MAX && length >= VECTOR_BYTES);
     assert!(data.iter().all(|block| block.len() == length) && parities.iter().all(|block| block.len() == length));
     // Multiplying the halves of each 16 bytes by these moves them 64 bytes back.
     let fold_factors =
@@ -74,17 +74,21 @@ fn encode_row<const PARITY_COUNT: usize>(
         *state = _mm512_ternarylogic_epi64(low, high, vector, 0x96);
     };
     let (mut data_states, mut parity_states) = ([zero; DATA_FRAGMENT_COUNT_MAX], [zero; PARITY_COUNT]);
-    for offset in (0..length).step_by(VECTOR_BYTES) {
+    let add_to_sums = |sums: &mut [__m512i; PARITY_COUNT], vector: __m512i| {
+        sums[0] = _mm512_xor_si512(sums[0], vector);
+        for (sum, matrix) in sums[1..].iter_mut().zip(matrices) {
+            *sum = _mm512_xor_si512(_mm512_gf2p8affine_epi64_epi8(*sum, matrix, 0), vector);
+        }
+    };
+    let tail_offset = length - length % VECTOR_BYTES;
+    for offset in (0..tail_offset).step_by(VECTOR_BYTES) {
         let mut sums = [zero; PARITY_COUNT];
         for (block, state) in data.iter().zip(&mut data_states).rev() {
             _mm_prefetch::<_MM_HINT_T0>(block.as_ptr().wrapping_add(offset + PREFETCH_BYTES).cast());
             // SAFETY: `block` has `length` bytes, and so 64 at `offset`.
             let vector = unsafe { _mm512_loadu_si512(block.as_ptr().add(offset).cast()) };
             add_to_state(state, vector);
-            sums[0] = _mm512_xor_si512(sums[0], vector);
-            for (sum, matrix) in sums[1..].iter_mut().zip(matrices) {
-                *sum = _mm512_xor_si512(_mm512_gf2p8affine_epi64_epi8(*sum, matrix, 0), vector);
-            }
+            add_to_sums(&mut sums, vector);
         }
         for ((block, sum), state) in parities.iter_mut().zip(sums).zip(&mut parity_states) {
             add_to_state(state, sum);
@@ -98,11 +102,27 @@ fn encode_row<const PARITY_COUNT: usize>(
             }
         }
     }
+    if tail_offset < length {
+        let (mask, mut sums) = ((1 << (length - tail_offset)) - 1, [zero; PARITY_COUNT]);
+        for block in data.iter().rev() {
+            // SAFETY: `mask` selects the bytes of `block` from `tail_offset` on, and no other is accessed.
+            add_to_sums(&mut sums, unsafe { _mm512_maskz_loadu_epi8(mask, block.as_ptr().add(tail_offset).cast()) });
+        }
+        for (block, sum) in parities.iter_mut().zip(sums) {
+            // SAFETY: the same.
+            unsafe { _mm512_mask_storeu_epi8(block.as_mut_ptr().add(tail_offset).cast(), mask, sum) };
+        }
+    }
     let mut crcs = [0; MEMBER_COUNT_MAX];
-    for (crc, &state) in crcs.iter_mut().zip(data_states[..data.len()].iter().chain(&parity_states)) {
+    let blocks =
+        data.iter().copied().zip(&data_states).chain(parities.iter().map(|block| &**block).zip(&parity_states));
+    for (crc, (block, &state)) in crcs.iter_mut().zip(blocks) {
         // SAFETY: both types have 64 bytes, and every bit pattern is valid.
         let words = unsafe { std::mem::transmute::<__m512i, [u64; 8]>(state) };
-        *crc = !words.into_iter().fold(0, |remainder, word| _mm_crc32_u64(remainder, word)) as u32;
+        let (tail_words, tail_bytes) = block[tail_offset..].as_chunks();
+        let words = words.into_iter().chain(tail_words.iter().copied().map(u64::from_le_bytes));
+        let remainder = words.fold(0, |remainder, word| _mm_crc32_u64(remainder, word)) as u32;
+        *crc = !tail_bytes.iter().fold(remainder, |remainder, &byte| _mm_crc32_u8(remainder, byte));
     }
     crcs
 }
