@@ -20,7 +20,7 @@ The fused kernel loads 64 bytes of every block, folds them into that block's CRC
 The gain is about 0.06 CPU s per GiB of stored bytes. The ranges overlap, so the order among the fused variants is uncertain.
 Unrolling, which keeps the states in registers, gains nothing measurable: the kernel waits for memory.
 
-The kernel needs AVX-512 and VPCLMULQDQ, and a block length that is a multiple of 64. Other rows take the separate passes. Both are compared
+The kernel needs AVX-512, VPCLMULQDQ and GFNI, and blocks of at least 64 bytes ([three-parities.md](three-parities.md)). Other rows take the separate passes. Both are compared
 with a byte-by-byte implementation in `crates/stripe/tests/coding.rs`.
 
 The put's copy is not fused. With compression, the bytes that a put copies are not those that a stripe contains.
