@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochstore_client::{Container, Error, Pool, ReadPosition, Result};
 use epochstore_group::Event;
 use epochstore_protocol::{
-    self as protocol, ContainerOptions, Epoch, NAME_BYTES_MAX, ObjectId, PoolRequest, ServerId, UsageLevel,
+    self as protocol, ContainerOptions, Epoch, NAME_BYTES_MAX, ObjectId, PoolRequest, Redundancy, ServerId, UsageLevel,
 };
 
 use super::client::Client;
@@ -86,7 +86,8 @@ pub(super) fn is_refusal_explained(world: &World, message: &str, start_time: Dur
 pub(super) async fn verify_exhaustion(world: &Rc<World>, pool: &Pool) -> Result<()> {
     let resource = Resource::ALL[world.draw_number(0..Resource::ALL.len())];
     let level = if world.draw_bool(0.5) { UsageLevel::Exhausted } else { UsageLevel::ReserveExhausted };
-    let container = pool.create_container("exhaustion", ContainerOptions::default()).await?;
+    let redundancy = if world.parameters.has_three_parities { Redundancy::new(15, 3) } else { Redundancy::DEFAULT };
+    let container = pool.create_container("exhaustion", ContainerOptions { redundancy, ..Default::default() }).await?;
     let (object, value) = (container.open_object(ObjectId(1))?, vec![7; 8 << 10]);
     let get_value = async |dkey: &[u8]| object.get(dkey, b"a", &ReadPosition::Latest).await.map(|read| read.value);
     let epoch = object.put(b"old", b"a", value.clone()).await?;
