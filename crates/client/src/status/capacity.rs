@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochstore_placement::{Placement, compute_final_map, create_first_table};
-use epochstore_protocol::{GroupId, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState, ServerStatus};
+use epochstore_protocol::{ContainerId, GroupId, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState, ServerStatus};
 
 use crate::{Error, Pool, Result};
 
@@ -28,7 +28,9 @@ impl Pool {
         }
         let reports = self.fetch_server_statuses(placement.get_map()).await?;
         let planned = Placement::new(balance_map(map));
-        check_reports(&placement, &planned, &reports)?;
+        let records = self.list_containers().await?;
+        let parity_counts = records.iter().map(|record| (record.id, record.options.redundancy.parity_count.into()));
+        check_reports(&placement, &planned, &reports, &parity_counts.collect())?;
         if is_index_checked { check_index_memory(&placement, &planned, &reports) } else { Ok(()) }
     }
 }
@@ -65,18 +67,27 @@ fn check_index_memory(current: &Placement, planned: &Placement, reports: &[Serve
     Ok(())
 }
 
-fn check_reports(current: &Placement, planned: &Placement, reports: &[ServerStatus]) -> Result<()> {
+fn check_reports(
+    current: &Placement,
+    planned: &Placement,
+    reports: &[ServerStatus],
+    parity_counts: &BTreeMap<ContainerId, usize>,
+) -> Result<()> {
     let groups = reports.iter().flat_map(|report| &report.groups);
-    let group_bytes = groups.map(|group| (group.group, group.containers.iter().map(|usage| usage.stored_bytes).sum()));
-    let group_bytes: BTreeMap<GroupId, u64> = group_bytes.collect();
+    let group_usages: BTreeMap<GroupId, _> = groups.map(|group| (group.group, &group.containers)).collect();
     let [mut current_bytes, mut planned_bytes] = [(); 2].map(|()| BTreeMap::<ServerId, u64>::new());
-    for (&group, &stored_bytes) in &group_bytes {
+    for (group, usages) in group_usages {
         let Some((old, new)) = current.find_layout(group).zip(planned.find_layout(group)) else { continue };
         let (old, new) = (old.get_regular_members(), new.get_regular_members());
-        let old_share = stored_bytes / old.len().max(1) as u64;
-        // Fewer members need narrower stripes, whose fragments divide the same payload.
-        let count_data_fragments = |members: &[ServerId]| members.len().saturating_sub(PARITY_COUNT_MIN).max(1) as u64;
-        let new_share = old_share * count_data_fragments(old) / count_data_fragments(new);
+        let (mut old_share, mut new_share) = (0, 0);
+        for usage in usages {
+            // Fewer members need narrower stripes, whose fragments divide the same payload.
+            let parity_count = parity_counts.get(&usage.container).copied().unwrap_or(PARITY_COUNT_MIN);
+            let count_data_fragments = |members: &[ServerId]| members.len().saturating_sub(parity_count).max(1) as u64;
+            let share = usage.stored_bytes / old.len().max(1) as u64;
+            old_share += share;
+            new_share += share * count_data_fragments(old) / count_data_fragments(new);
+        }
         old.iter().for_each(|&member| *current_bytes.entry(member).or_default() += old_share);
         new.iter().for_each(|&member| *planned_bytes.entry(member).or_default() += new_share);
     }
