@@ -247,6 +247,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [recovery-with-retired-seeds](recovery/recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
 - [restore-misses-voter](recovery/restore-misses-voter.md): After a restore that missed one voter, the groups stayed unserved.
 - [restore-over-files](recovery/restore-over-files.md): A backup that is copied over one server's files stops the pool (open).
+- [returning-voters-erased](recovery/returning-voters-erased.md): Three voters that returned after 20 s lost their state.
 - [reused-container-ids](recovery/reused-container-ids.md): Container ids were reused.
 - [second-election](recovery/second-election.md): A cold start sometimes had no leader for 7 s.
 - [last-index-replica](recovery/last-index-replica.md): A group with fewer than two logs stopped the pool for good.

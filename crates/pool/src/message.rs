@@ -31,8 +31,8 @@ pub(crate) enum PeerRequest {
     Inspect { address: String },
     /// Starts a pool service with this server as its only voter, unless it belongs to one. Answered by `()`.
     Bootstrap(ServerId),
-    /// Replaces the server's Raft state, unless it is ahead of the leader's log. Answered by the new `VoterId`.
-    Join { leader_log: Option<LogId> },
+    /// Replaces the server's Raft state, unless the service may need it. Answered by the new `VoterId`.
+    Join { leader_log: Option<LogId>, member_ids: Vec<VoterId> },
     /// Refused with `NotFound` if the server does not have that voter's state.
     Voter(VoterId, VoterRequest),
     /// Refused unless the server leads the pool service. Answered by `LeaderResponse`.

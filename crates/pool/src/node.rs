@@ -187,7 +187,9 @@ impl Node {
                     return Err(Error::ConditionFailed(format!("server {} is converted", self.get_address())));
                 }
                 PeerRequest::Recover(plan) => encode_reply(&Voter::recover_service(self, *plan).await?),
-                PeerRequest::Join { leader_log } => encode_reply(&Voter::join_service(self, leader_log).await?),
+                PeerRequest::Join { leader_log, member_ids } => {
+                    encode_reply(&Voter::join_service(self, leader_log, &member_ids).await?)
+                }
                 PeerRequest::Voter(id, request) => {
                     let voter = self.voter.get_voter().filter(|voter| voter.id == id);
                     let voter =

@@ -152,9 +152,7 @@ impl Leader {
             }
             LeaderRequest::IsMember(id) => {
                 self.confirm_leadership().await?;
-                let metrics = self.raft.server_metrics().borrow_watched().clone();
-                let memberships = [metrics.membership_config, metrics.committed_membership_config];
-                encode_reply(&memberships.iter().any(|membership| membership.get_node(&id).is_some()))
+                encode_reply(&self.list_member_ids().contains(&id))
             }
         })
     }
@@ -276,6 +274,13 @@ impl Leader {
     /// Returns the latest membership, committed or not.
     fn get_membership(&self) -> Arc<Membership> {
         self.raft.server_metrics().borrow_watched().membership_config.clone()
+    }
+
+    /// Returns the voters and learners of the latest and of the committed membership, with repetitions.
+    fn list_member_ids(&self) -> Vec<VoterId> {
+        let metrics = self.raft.server_metrics().borrow_watched().clone();
+        let memberships = [metrics.membership_config, metrics.committed_membership_config];
+        memberships.iter().flat_map(|membership| membership.nodes()).map(|(&id, _)| id).collect()
     }
 
     /// Returns whether a voter counts in every quorum that can be needed now, and has answered from its own log.

@@ -145,7 +145,8 @@ impl Leader {
         let leader_log = self.raft.metrics().borrow_watched().last_applied;
         let join_server = |server: ServerId| async move {
             let address = map.servers[server.0 as usize].address.clone();
-            let id: VoterId = node.call_server(&address, PeerRequest::Join { leader_log }, JOIN_TIMEOUT).await?;
+            let request = PeerRequest::Join { leader_log, member_ids: self.list_member_ids() };
+            let id: VoterId = node.call_server(&address, request, JOIN_TIMEOUT).await?;
             Ok((id, VoterHost { server, address }))
         };
         let results: Vec<Result<_>> = join_all(candidates.iter().copied().map(join_server)).await;

@@ -27,7 +27,7 @@ use crate::message::{PeerRequest, call_peer};
 /// Far above the heartbeat interval, because an answer can wait for an `fdatasync` on a saturated disk.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A voter that has answered nothing for this long is replaced, whatever the map says about its server.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const FAILURE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum VoterRequest {

@@ -11,11 +11,11 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, Snapshot};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::clean_stop::{self, LogEnd};
 use super::log_store::LogStore;
-use super::network::{AppendReply, Network};
+use super::network::{AppendReply, FAILURE_TIMEOUT, Network};
 use super::quorum_loss::is_superseded;
 use super::recovery::{self, VoterStatus};
 use super::{
@@ -67,6 +67,7 @@ impl VoterSlot {
 pub(crate) struct Voter {
     pub id: VoterId,
     pub(super) store: LogStore,
+    start_time: Instant,
     /// Unset until a restarted voter has compared its state with the others.
     raft: OnceLock<Raft>,
     /// Until its log reaches this id, the voter neither campaigns nor votes for a shorter log.
@@ -115,11 +116,16 @@ impl Voter {
     }
 
     /// Answers `Join`. The comparison keeps a deposed leader or a delayed request from erasing a current voter.
-    pub async fn join_service(node: &Arc<Node>, leader_log: Option<LogId>) -> Result<VoterId> {
+    /// A member that the leader took for lost may have returned since, and then counts in its quorum.
+    pub async fn join_service(node: &Arc<Node>, leader_log: Option<LogId>, member_ids: &[VoterId]) -> Result<VoterId> {
         let _transition = node.voter.transition.lock().await;
         if let Some(voter) = node.voter.get_voter() {
             if voter.store.get_last_log_id() > leader_log {
                 return Err(Error::ConditionFailed(format!("voter {} is ahead of the leader's log", voter.id)));
+            }
+            let has_failed_to_start = voter.raft.get().is_none() && voter.start_time.elapsed() > FAILURE_TIMEOUT;
+            if member_ids.contains(&voter.id) && !has_failed_to_start {
+                return Err(Error::ConditionFailed(format!("voter {} is still a member, and has its state", voter.id)));
             }
             voter.discard_state(node).await?;
         }
@@ -161,6 +167,7 @@ impl Voter {
         let voter = Arc::new(Self {
             id,
             store,
+            start_time: Instant::now(),
             raft: OnceLock::new(),
             required_log: Mutex::default(),
             failed_leader: watch::Sender::default(),

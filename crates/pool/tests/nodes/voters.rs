@@ -121,3 +121,17 @@ async fn server_refuses_a_pool_service_that_has_lost_its_map() {
     cluster.start_server(witness);
     assert!(matches!(cluster.get_node(witness).wait_for_registration().await, Err(Error::Corrupt(_))));
 }
+
+/// The leader takes a voter for lost after 20 s, and plans its replacement while it has no quorum.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn majority_that_returns_after_a_long_outage_keeps_its_state() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.create_container("storm").await;
+    let followers = cluster.list_voters().await[2..].to_vec();
+    cluster.kill_servers(followers.clone()).await;
+    tokio::time::sleep(std::time::Duration::from_secs(26)).await;
+    followers.iter().for_each(|&follower| cluster.start_server(follower));
+    cluster.wait_for_registrations().await;
+    cluster.wait_for_voters(&[]).await;
+    assert_eq!(cluster.list_container_names().await, ["storm"]);
+}
