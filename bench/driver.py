@@ -16,6 +16,7 @@ SUBCOMMANDS = {
     "routed": ("routed.command", "that job on separate hosts' links: rack faults, and small jobs beside it"),
     "restart": ("restart.command", "its restart as an MPI job, with independent and collective gets"),
     "full-pool": ("ranks.full_pool", "that job on servers with the index of 100 full-size checkpoints"),
+    "greedy-readers": ("ranks.greedy_readers", "a checkpoint beside ranks that read as fast as they can"),
     "models": ("models.checkpoints", "models' decompositions: halos, patches, particles and meshes"),
     "analysts": ("models.analysts", "one process's points, sections, levels and time series"),
     "interfaces": ("interfaces.command", "each interface beside its peers on the local disk"),
