@@ -357,12 +357,12 @@ async fn list_arrays_of_dkeys(view: &mut View<'_>, dkeys: Range<u8>, prefix: &st
     let container = view.container;
     let groups = dkeys.clone().map(|dkey| container.locate_dkey(DIRECTORY_OBJECT, &[dkey])).collect();
     view.fix_epoch(groups, Some(DIRECTORY_OBJECT)).await?;
-    let mut akeys = Vec::new();
-    for dkey in dkeys {
-        akeys.extend(
-            list_akeys(view, (DIRECTORY_OBJECT, &vec![dkey].into()), prefix.as_bytes(), None, usize::MAX).await?,
-        );
-    }
+    // Each group may have to log that the epoch is closed, so the queries run concurrently. The clones keep that epoch.
+    let listings = Vec::from_iter(dkeys.map(|dkey| {
+        let (mut view, dkey) = (view.clone(), Bytes::from(vec![dkey]));
+        async move { list_akeys(&mut view, (DIRECTORY_OBJECT, &dkey), prefix.as_bytes(), None, usize::MAX).await }
+    }));
+    let mut akeys = run_requests(listings).await?.concat();
     akeys.sort_unstable();
     let names: Vec<_> = akeys.iter().map(|akey| str::from_utf8(akey).map_err(reject_reply)).collect::<Result<_>>()?;
     let entries = read_entries(view, &names).await?;
