@@ -55,6 +55,12 @@ impl DataConnections {
         self.main.get_unresponsive_time(address).max(self.bypass.get_unresponsive_time(address))
     }
 
+    /// Returns the connector with that silence.
+    pub fn find_silent_connector(&self, address: &str) -> &Connector {
+        let is_main = self.main.get_unresponsive_time(address) >= self.bypass.get_unresponsive_time(address);
+        if is_main { &self.main } else { &self.bypass }
+    }
+
     /// See [`Connector::take_longest_answer_delay`].
     pub fn take_longest_answer_delay(&self) -> Duration {
         self.main.take_longest_answer_delay().max(self.bypass.take_longest_answer_delay())

@@ -13,8 +13,8 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::FREE_HEDGE_TIMEOUT;
-use epochstore_protocol::{MapVersion, Result, ServerEntry, ServerId, StripeLocation};
-use epochstore_transport::Reply;
+use epochstore_protocol::{MapVersion, Request, Result, ServerEntry, ServerId, StripeLocation};
+use epochstore_transport::{Payload, Reply, ReplyFuture};
 use parking_lot::Mutex;
 use tokio::sync::futures::Notified;
 use tokio::time::{Instant, Sleep, sleep};
@@ -29,8 +29,13 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(50);
 /// Hedges may add one byte per this many bytes read.
 const BUDGET_DIVISOR: i64 = 20;
 /// One hedge may exceed the budget by this much, which covers a read of a whole stripe or of 32 KiB. The first reads of a
-/// restart all find queues, and each rank would otherwise add up to a stripe to them.
+/// restart all find queues, and each rank would otherwise add up to a stripe to them. A holder that leaves a *probe*
+/// unanswered has no such queue but is paused, and its hedge may have any size.
 const DEBT_BYTES_MAX: i64 = 512 << 10;
+/// A holder has this long to answer a probe, or as long as it takes to be late.
+const PROBE_TIMEOUT_MIN: Duration = Duration::from_millis(100);
+/// An answer ends the holder's silence. If its disk hangs, the next silence must reach [`FREE_HEDGE_TIMEOUT`].
+const PROBE_INTERVAL: Duration = FREE_HEDGE_TIMEOUT.saturating_mul(2);
 const BUDGET_BYTES_MAX: i64 = 16 << 20;
 /// A hedge that is this many times as fast as its late holder shows that the pool is not overloaded. Its bytes return to
 /// the budget, and the session treats the holder as slow for [`SLOW_DURATION`], or for as long as it stays silent.
@@ -50,6 +55,8 @@ struct History {
     budget_bytes: i64,
     /// The holders that a hedge has shown to be slow, and when.
     slow_holders: Vec<(ServerId, Instant)>,
+    /// The recent probes, and when they were sent. Dropping a future would cancel its request.
+    probes: Vec<(ServerId, Instant, ReplyFuture)>,
 }
 
 impl History {
@@ -76,6 +83,24 @@ impl History {
 }
 
 impl Session {
+    /// Returns whether `holder` has been silent for `timeout` after a request that needs no disk and no grant. It sends one
+    /// unless that was done recently.
+    fn probe_for_pause(&self, holder: ServerId, timeout: Duration) -> bool {
+        let (placement, probes) = (self.get_placement(), &mut self.shared.hedge_history.0.lock().probes);
+        let (map, unresponsive_time) = (placement.get_map(), self.get_unresponsive_time(&placement, holder));
+        probes.retain(|(_, send_time, _)| send_time.elapsed() < PROBE_INTERVAL);
+        if let Some((_, send_time, _)) = probes.iter().find(|(other, ..)| *other == holder) {
+            return (timeout..=unresponsive_time).contains(&send_time.elapsed());
+        }
+        if let Some(entry) = map.get_server(holder).filter(|_| unresponsive_time >= CHECK_INTERVAL_MIN) {
+            let request = Request::GetMap { known_version: map.version, minimum_version: MapVersion(0) };
+            let connector = self.shared.data_connections.find_silent_connector(&entry.address);
+            let reply = connector.send_request(&entry.address, &request, Payload::new());
+            probes.push((holder, Instant::now(), reply));
+        }
+        false
+    }
+
     /// Returns a bit for each fragment of a stripe whose holder is down in the map.
     pub fn find_down_indexes(&self, location: &StripeLocation) -> u32 {
         let placement = self.get_placement();
@@ -307,7 +332,14 @@ impl<'a> HolderMonitor<'a> {
         let is_unresponsive = awaited_indexes & !self.find_silent_indexes(FREE_HEDGE_TIMEOUT) == 0;
         // A read's first hedge would be wasted if it had to wait for a late source.
         let is_exempt = is_unresponsive || self.late_indexes != 0;
-        if !shared.hedge_history.0.lock().try_charge_hedge(self.cost.hedge_bytes, is_exempt) {
+        let try_charge = |is_exempt| shared.hedge_history.0.lock().try_charge_hedge(self.cost.hedge_bytes, is_exempt);
+        let has_debt = || shared.hedge_history.0.lock().budget_bytes < 0;
+        let is_paused =
+            |holder| self.session.probe_for_pause(holder, PROBE_TIMEOUT_MIN.max(latency * LATE_LATENCY_FACTOR));
+        let get_holder = |index: u8| self.location.holders[usize::from(index)];
+        // All holders are probed at once.
+        let are_paused = || iter_indexes(awaited_indexes).filter(|&index| !is_paused(get_holder(index))).count() == 0;
+        if !(try_charge(is_exempt) || !has_debt() && are_paused() && try_charge(true)) {
             return wait_duration / 4;
         }
         self.charged_bytes += i64::from(self.cost.hedge_bytes);

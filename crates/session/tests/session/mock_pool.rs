@@ -52,6 +52,8 @@ pub struct PoolState {
     pub fetch_count: usize,
     /// Each of these servers answers its next fetch as if the connection had failed.
     pub disconnecting_servers: BTreeSet<ServerId>,
+    /// This server answers everything but fetches, as with a long queue or a hung disk.
+    pub fetch_holding_server: Option<ServerId>,
     pub map_request_count: usize,
     /// This server stops reading the connection on which its next group request arrives.
     pub stalled_connection_server: Option<ServerId>,
@@ -152,6 +154,9 @@ impl PoolState {
             }
             Request::Fragment { request: FragmentRequest::Fetch { fragment, ranges }, .. } => {
                 self.fetch_count += 1;
+                if self.fetch_holding_server == Some(server) {
+                    return self.held_responders.push(responder);
+                }
                 if self.disconnecting_servers.remove(&server) {
                     let (address, reason) = (server.to_string(), "no TCP connection".into());
                     return responder.send(Err(Error::Disconnected { address, reason, was_sent: false }));
@@ -384,6 +389,7 @@ impl MockPool {
             slow_server: None,
             fetch_count: 0,
             disconnecting_servers: BTreeSet::new(),
+            fetch_holding_server: None,
             map_request_count: 0,
             stalled_connection_server: None,
             gathered_bytes: 0,

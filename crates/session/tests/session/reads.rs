@@ -1,6 +1,7 @@
 //! Degraded and hedged stripe reads.
 
 use bytes::Bytes;
+use epochstore_protocol::timeouts::FREE_HEDGE_TIMEOUT;
 use epochstore_protocol::{
     Error, FragmentId, GroupId, Redundancy, Result, ServerId, ServerState, Span, StridedSpan, StripeLocation,
     StripeScope,
@@ -103,6 +104,25 @@ async fn silent_holders_are_hedged() {
     stripe.pool.pause_server(stripe.location.holders[16]);
     stripe.verify_range(0, 10).await.unwrap();
     stripe.verify_range(0, PAYLOAD_BYTES).await.unwrap();
+}
+
+/// The hedge of this read adds about 900 KB, and the session has no budget yet.
+#[tokio::test]
+async fn a_first_large_hedge_waits_for_a_holder_that_answers_probes_but_not_for_a_paused_one() {
+    for is_paused in [true, false] {
+        let options = SessionOptions { timeout: std::time::Duration::MAX, ..Default::default() };
+        let stripe = StoredStripe::store(options).await;
+        let holder = stripe.location.holders[0];
+        if is_paused {
+            stripe.pool.pause_server(holder);
+        } else {
+            stripe.pool.lock_state().fetch_holding_server = Some(holder);
+        }
+        let start_time = std::time::Instant::now();
+        stripe.verify_range(0, 60_000).await.unwrap();
+        let duration = start_time.elapsed();
+        assert_eq!(duration < FREE_HEDGE_TIMEOUT, is_paused, "the read took {duration:?}");
+    }
 }
 
 #[tokio::test]
