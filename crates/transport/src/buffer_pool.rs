@@ -22,7 +22,7 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
 static FREE_BYTES_LIMIT: AtomicUsize = AtomicUsize::new(FREE_BYTES_MAX);
 
-/// Lets each connector keep at most `byte_count` bytes of free buffers.
+/// Lets each connector and its siblings keep at most `byte_count` bytes of free buffers.
 pub fn limit_free_buffers(byte_count: usize) {
     FREE_BYTES_LIMIT.store(byte_count.min(FREE_BYTES_MAX), Ordering::Relaxed);
 }

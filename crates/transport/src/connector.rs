@@ -72,7 +72,6 @@ struct ConnectionTable {
 /// What the connections' tasks share.
 struct Dialer {
     credential: Credential,
-    pool: Arc<BufferPool>,
     is_any_server_accepted: bool,
     siblings: Arc<SiblingState>,
     is_progress_reported: AtomicBool,
@@ -81,14 +80,26 @@ struct Dialer {
 }
 
 /// What a connector shares with its siblings.
-#[derive(Default)]
 struct SiblingState {
+    pool: Arc<BufferPool>,
     /// Whether any server has accepted the credential.
     is_credential_verified: AtomicBool,
     /// The highest stamp in any handshake.
     history: Mutex<Option<HistoryStamp>>,
     tunnel_routes: TunnelRoutes,
     congestion_time: Mutex<Option<Instant>>,
+}
+
+impl SiblingState {
+    fn new() -> Arc<Self> {
+        Arc::new(Self {
+            pool: BufferPool::new(),
+            is_credential_verified: AtomicBool::new(false),
+            history: Mutex::default(),
+            tunnel_routes: TunnelRoutes::default(),
+            congestion_time: Mutex::default(),
+        })
+    }
 }
 
 struct Connection {
@@ -122,13 +133,13 @@ impl Connector {
     /// Returns a connector that spawns its tasks on the current tokio runtime. A request reaches only the server that
     /// advertises its address, even if another one has that IP address.
     pub fn new(credential: Credential) -> Self {
-        Self::with_siblings(credential, false, Arc::default())
+        Self::with_siblings(credential, false, SiblingState::new())
     }
 
     /// Like [`Self::new`], for requests that any server of the pool can answer. An address may be an alias.
     /// Its connections have small packets, so that the map arrives despite an MTU fault.
     pub fn for_any_server(credential: Credential) -> Self {
-        Self::with_siblings(credential, true, Arc::default())
+        Self::with_siblings(credential, true, SiblingState::new())
     }
 
     /// Returns the newest state of the pool that a server has reported in a handshake.
@@ -136,7 +147,7 @@ impl Connector {
         *self.0.dialer.siblings.history.lock()
     }
 
-    /// Like [`Self::new`], but both connectors refuse a pool that lacks the history that either has seen.
+    /// Like [`Self::new`], but both connectors share their buffers, and refuse a pool that lacks the history that either has seen.
     pub fn create_sibling(&self) -> Self {
         Self::with_siblings(self.0.dialer.credential.clone(), false, self.0.dialer.siblings.clone())
     }
@@ -146,7 +157,6 @@ impl Connector {
             is_any_server_accepted,
             siblings,
             credential,
-            pool: BufferPool::new(),
             is_progress_reported: AtomicBool::new(false),
             write_backlog_time: Mutex::default(),
             longest_answer_delay_milliseconds: AtomicU64::new(0),
@@ -432,7 +442,7 @@ impl ConnectionTask {
         let (outbox, stream) = (&self.connection.outbox, write_half.as_ref());
         tokio::select! {
             biased;
-            Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.pool, None), stream) => Err(error),
+            Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.siblings.pool, None), stream) => Err(error),
             result = outbox.send_frames(stream, |_| (), || async { stream.writable().await.map_err(convert_io_error) }) => result,
             error = self.dialer.siblings.tunnel_routes.wait_for_route_failure(proxy, stream) => Err(error),
             Err(error) = self.connection.watch_silence(stream) => Err(error),
@@ -547,7 +557,8 @@ impl ConnectionTask {
         let sender =
             sender.ok_or_else(|| Error::Malformed(format!("reply to unknown request {}", frame.request_id)))?;
         if !sender.is_closed() {
-            let reply = result.map(|response| Reply { response, payload: self.dialer.pool.copy_bytes(frame.payload) });
+            let reply =
+                result.map(|response| Reply { response, payload: self.dialer.siblings.pool.copy_bytes(frame.payload) });
             // The request can still be cancelled after the check.
             let _ = sender.send(reply);
         }
