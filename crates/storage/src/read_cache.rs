@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::slice;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::Span;
@@ -30,8 +30,8 @@ const OVERLAP_FRAGMENT_COUNT_MAX: u32 = 1024;
 /// one for each fragment that it has evicted too early.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(60);
 const GROWTH_BURST_DURATION: Duration = Duration::from_millis(250);
-/// Bounds the time for a scan of the pages.
-const GROWN_PAGE_COUNT_MAX: usize = 512;
+/// Bounds the time of one search for an expired or consumed page. The next search continues behind them.
+const SCANNED_PAGE_COUNT_MAX: usize = 256;
 /// A page whose other fragments still have expected readers is reopened for a range of at least this size.
 const REUSED_RANGE_BYTES_MIN: usize = 512 << 10;
 /// How many of the oldest pages are searched for such a range.
@@ -49,10 +49,17 @@ pub struct CacheKey {
     pub fragment: Span,
 }
 
+/// What the leases of one page share.
+struct LeasedPage {
+    buffer: Arc<IoBuffer>,
+    /// See [`ReadCache::busy_page_counter`].
+    _counter: Arc<()>,
+}
+
 /// A range of a page, which is not reused while a lease of it exists.
 #[derive(Clone)]
 pub struct BufferLease {
-    buffer: Arc<IoBuffer>,
+    page: Arc<LeasedPage>,
     page_id: u64,
     start: usize,
     length: usize,
@@ -61,7 +68,7 @@ pub struct BufferLease {
 impl BufferLease {
     /// Only the receiver of [`ReadCache::lease_range`] may write through it, and only before it shares the lease.
     pub fn get_pointer(&self) -> *mut u8 {
-        self.buffer.get_pointer().wrapping_add(self.start)
+        self.page.buffer.get_pointer().wrapping_add(self.start)
     }
 
     pub fn slice_range(&self, offset: usize, length: usize) -> Self {
@@ -80,6 +87,7 @@ impl AsRef<[u8]> for BufferLease {
 struct CachePage {
     id: u64,
     buffer: Arc<IoBuffer>,
+    leased: Weak<LeasedPage>,
     /// No lease or entry covers it.
     unleased: Range<usize>,
     open_time: Instant,
@@ -91,6 +99,16 @@ impl CachePage {
     fn is_expired(&self, now: Instant, has_expected_readers: impl FnOnce() -> bool) -> bool {
         let age = now.saturating_duration_since(self.open_time);
         age >= EXPECTED_READER_TIMEOUT || age >= BUFFER_RETENTION && !has_expected_readers()
+    }
+
+    fn create_lease(&mut self, start: usize, length: usize, busy_page_counter: &Arc<()>) -> BufferLease {
+        let page = self.leased.upgrade().unwrap_or_else(|| {
+            let page =
+                Arc::new(LeasedPage { buffer: Arc::clone(&self.buffer), _counter: Arc::clone(busy_page_counter) });
+            self.leased = Arc::downgrade(&page);
+            page
+        });
+        BufferLease { page, page_id: self.id, start, length }
     }
 
     fn is_busy(&self) -> bool {
@@ -116,6 +134,9 @@ pub struct ReadCache {
     /// In ascending order of id. New leases come from the last.
     pages: VecDeque<CachePage>,
     next_page_id: u64,
+    /// Has one further reference for each page with leases.
+    busy_page_counter: Arc<()>,
+    scan_offset: usize,
     page_count_limit: usize,
     grown_page_count_limit: usize,
     next_growth_time: Instant,
@@ -134,6 +155,8 @@ impl ReadCache {
         Self {
             pages: VecDeque::new(),
             next_page_id: 0,
+            busy_page_counter: Arc::default(),
+            scan_offset: 0,
             page_count_limit: PAGE_COUNT_MIN,
             grown_page_count_limit: 0,
             next_growth_time: Instant::now(),
@@ -146,7 +169,7 @@ impl ReadCache {
 
     /// Sets the size up to which the cache may grow beyond its capacity.
     pub fn set_memory_limit(&mut self, byte_count: usize) {
-        self.grown_page_count_limit = (byte_count / HUGE_PAGE_BYTES).min(GROWN_PAGE_COUNT_MAX);
+        self.grown_page_count_limit = byte_count / HUGE_PAGE_BYTES;
     }
 
     /// Sets how many bytes are kept for expected readers in any case, within fixed bounds.
@@ -163,7 +186,7 @@ impl ReadCache {
 
     /// Returns whether a reply may keep a lease until it has been sent.
     pub fn may_retain_lease(&self) -> bool {
-        self.pages.iter().filter(|page| page.is_busy()).count() < self.page_count_limit / BUSY_PAGE_DIVISOR
+        Arc::strong_count(&self.busy_page_counter) - 1 < self.page_count_limit / BUSY_PAGE_DIVISOR
     }
 
     /// Returns a range that no other lease or entry covers. `length` is block-aligned and fits in a page.
@@ -176,7 +199,7 @@ impl ReadCache {
         }
         let page = self.pages.back_mut().expect("a page is open");
         page.unleased.start += length;
-        BufferLease { buffer: Arc::clone(&page.buffer), page_id: page.id, start: page.unleased.start - length, length }
+        page.create_lease(page.unleased.start - length, length, &self.busy_page_counter)
     }
 
     /// Records that `lease` has the bytes of `span`, unless as many bytes of the fragment are cached already.
@@ -208,15 +231,15 @@ impl ReadCache {
         now: Instant,
     ) -> Option<BufferLease> {
         let entry = self.entries.get(&key)?;
-        let page = &self.pages[self.locate_page(entry.page_id)];
-        if page.is_expired(now, || self.is_reader_expected(key, entry)) {
+        let index = self.locate_page(entry.page_id);
+        if self.pages[index].is_expired(now, || self.is_reader_expected(key, entry)) {
             self.entries.remove(&key);
             return None;
         } else if entry.span.intersect(span) != Some(span) {
             return None;
         }
         let (start, length) = (entry.page_offset + (span.start - entry.span.start) as usize, span.length as usize);
-        let lease = BufferLease { buffer: Arc::clone(&page.buffer), page_id: page.id, start, length };
+        let lease = self.pages[index].create_lease(start, length, &self.busy_page_counter);
         self.record_consumption(key, consumed_bytes);
         Some(lease)
     }
@@ -316,20 +339,25 @@ impl ReadCache {
         true
     }
 
+    /// Returns the index of a page without leases that `is_selected` accepts. A large cache is searched only in part.
+    fn find_idle_page(&self, is_selected: impl Fn(&CachePage) -> bool) -> Option<usize> {
+        let page_count = self.pages.len();
+        let offset = if page_count > SCANNED_PAGE_COUNT_MAX { self.scan_offset } else { 0 };
+        let mut indexes = (0..page_count.min(SCANNED_PAGE_COUNT_MAX)).map(|index| (offset + index) % page_count);
+        indexes.find(|&index| !self.pages[index].is_busy() && is_selected(&self.pages[index]))
+    }
+
     /// Appends a page with `length` unleased bytes. The page count exceeds its limit only by busy pages, which the callers
     /// bound.
     fn open_page(&mut self, length: usize, now: Instant) {
         let mut buffer = None;
-        while let Some(index) = self
-            .pages
-            .iter()
-            .position(|page| !page.is_busy() && page.is_expired(now, || self.has_expected_readers(page)))
-        {
+        while let Some(index) = self.find_idle_page(|page| page.is_expired(now, || self.has_expected_readers(page))) {
             buffer = Some(self.remove_page(index));
             self.overlap_fragment_count = 0;
         }
         if buffer.is_none() {
-            let index = self.pages.iter().position(|page| !page.is_busy() && !self.has_expected_readers(page));
+            let index = self.find_idle_page(|page| !self.has_expected_readers(page));
+            self.scan_offset = index.unwrap_or(self.scan_offset + SCANNED_PAGE_COUNT_MAX) % self.pages.len().max(1);
             buffer = index.map(|index| self.remove_page(index));
         }
         if buffer.is_none() && self.try_reopen_page(length, now) {
@@ -342,6 +370,7 @@ impl ReadCache {
         self.pages.push_back(CachePage {
             id: self.next_page_id,
             buffer,
+            leased: Weak::new(),
             unleased: 0..HUGE_PAGE_BYTES,
             open_time: now,
             keys: Vec::new(),
@@ -453,14 +482,14 @@ mod tests {
         assert!(cache.pages.len() <= 10, "page_count={} for 20 expected fragments", cache.pages.len());
     }
 
-    /// Returns the count of misses of a reader that follows the first by 100 of 1,000 pages.
-    fn count_misses(cache: &mut ReadCache, page_interval: Duration) -> usize {
+    /// Returns the count of misses of a reader that follows the first by `distance` of ten times as many pages.
+    fn count_misses(cache: &mut ReadCache, distance: u64, page_interval: Duration) -> usize {
         let (start_time, mut miss_count) = (Instant::now(), 0);
-        for index in 0..1000 {
+        for index in 0..10 * distance as u32 {
             let (salt, now) = (u64::from(index), start_time + page_interval * index);
             insert_page(cache, salt, HALF_BYTES, now);
-            if salt >= 100 && !consume_half(cache, salt - 100, now) {
-                insert_page(cache, salt - 100, HALF_BYTES, now);
+            if salt >= distance && !consume_half(cache, salt - distance, now) {
+                insert_page(cache, salt - distance, HALF_BYTES, now);
                 miss_count += 1;
             }
         }
@@ -469,12 +498,12 @@ mod tests {
 
     #[test]
     fn the_cache_grows_for_readers_that_are_seconds_apart_within_its_memory_limit() {
-        for (page_count_limit, milliseconds, expected_miss_counts) in
-            [(300, 100, 0..=0), (300, 1, 1..=200), (40, 100, 900..=900)]
+        for (page_count_limit, distance, milliseconds, expected_miss_counts) in
+            [(300, 100, 100, 0..=0), (300, 100, 1, 1..=200), (40, 100, 100, 900..=900), (3000, 1000, 1, 1..=2000)]
         {
             let mut cache = ReadCache::new();
             cache.set_memory_limit(page_count_limit * HUGE_PAGE_BYTES);
-            let miss_count = count_misses(&mut cache, Duration::from_millis(milliseconds));
+            let miss_count = count_misses(&mut cache, distance, Duration::from_millis(milliseconds));
             assert!(
                 expected_miss_counts.contains(&miss_count),
                 "miss_count={miss_count} at {milliseconds} ms per page"
