@@ -18,8 +18,8 @@ current ones.
 - [snapshots](snapshots.md): overlapping the steps of a snapshot, and cheaper small commits.
 - [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
 - [writer-streams](writer-streams.md): checkpoints as one stream per rank, with a manifest that the commit merges.
-- [device-shares](device-shares.md): a trial in which reads yield to waiting writes.
 - [long-units](long-units.md): units of 8 MiB for long streams, and what else a server spends on a stored byte.
+- [device-shares](device-shares.md): reads yield to waiting writes, and are shared by class, container and host.
 - [projection](projection.md): the projection as a program, and its errors at other sizes.
 - [main-job-concurrency](main-job-concurrency.md): 40,000 ranks on 512 servers failed behind late machines.
 - [scale-model](scale-model.md): a benchmark with the main job's proportions, host links and real fields.

@@ -8,20 +8,20 @@ use epochstore_protocol::{
     ContainerId, Error, GatherRequest, GroupId, PAYLOAD_BYTES_MAX, Response, Result, Span, StripeScope,
     sum_reply_bytes_max,
 };
-use epochstore_storage::{ReadBytes, ReadReceiver, Target};
+use epochstore_storage::{ReadBytes, ReadClient, ReadReceiver, Target};
 use epochstore_stripe::HolderGather;
 use epochstore_transport::{Payload, Responder};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::data_plane::DataPlane;
-use crate::holder_reads::build_gather_reply;
+use crate::holder_reads::{build_gather_reply, identify_client};
 
 struct GatherBatch {
     runtime: Handle,
     /// Set for a client's reads.
     maintenance: Option<Maintenance>,
-    connection_id: usize,
+    client: ReadClient,
     reply_bytes_max: usize,
     state: Mutex<BatchState>,
 }
@@ -71,7 +71,7 @@ impl DataPlane {
         let batch = Arc::new(GatherBatch {
             runtime: Handle::current(),
             maintenance: is_client.then(|| self.maintenance.clone()),
-            connection_id: responder.get_connection_id(),
+            client: identify_client(is_client, container, &responder),
             reply_bytes_max,
             state: Mutex::new(BatchState { responder: Some(responder), ..state }),
         });
@@ -116,8 +116,8 @@ impl BatchedRead {
 }
 
 impl ReadReceiver for BatchedRead {
-    fn get_client_id(&self) -> usize {
-        self.batch.connection_id
+    fn get_client(&self) -> ReadClient {
+        self.batch.client
     }
 
     fn report_progress(&self) {

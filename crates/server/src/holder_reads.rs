@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use epochstore_maintenance::Maintenance;
-use epochstore_protocol::{FragmentId, GatherRequest, Response, Result, Span, StripeScope};
-use epochstore_storage::{ReadBytes, ReadReceiver, Target};
+use epochstore_protocol::{ContainerId, FragmentId, GatherRequest, Response, Result, Span, StripeScope};
+use epochstore_storage::{ReadBytes, ReadClient, ReadReceiver, Target};
 use epochstore_stripe::HolderGather;
 use epochstore_transport::Responder;
 use smallvec::SmallVec;
@@ -30,6 +30,10 @@ impl ReadContext {
             maintenance.handle_client_io(0);
         }
         Self { target, runtime: Handle::current(), maintenance, scope, responder }
+    }
+
+    fn get_client(&self) -> ReadClient {
+        identify_client(self.maintenance.is_some(), self.scope.container, &self.responder)
     }
 
     fn send_reply(self, result: Result<Bytes>) {
@@ -59,8 +63,8 @@ impl Fetch {
 }
 
 impl ReadReceiver for Fetch {
-    fn get_client_id(&self) -> usize {
-        self.context.responder.get_connection_id()
+    fn get_client(&self) -> ReadClient {
+        self.context.get_client()
     }
 
     fn report_progress(&self) {
@@ -104,8 +108,8 @@ impl Gather {
 }
 
 impl ReadReceiver for Gather {
-    fn get_client_id(&self) -> usize {
-        self.context.responder.get_connection_id()
+    fn get_client(&self) -> ReadClient {
+        self.context.get_client()
     }
 
     fn report_progress(&self) {
@@ -127,6 +131,11 @@ impl ReadReceiver for Gather {
         let Self { context, gather } = self;
         context.send_reply(result.map(|stored| build_gather_reply(&gather, stored)));
     }
+}
+
+pub(crate) fn identify_client(is_client: bool, container: ContainerId, responder: &Responder) -> ReadClient {
+    let (host_id, connection_id) = (responder.get_host_id(), responder.get_connection_id());
+    ReadClient { container: is_client.then_some(container), host_id, connection_id }
 }
 
 pub(crate) fn build_gather_reply(gather: &HolderGather, stored: ReadBytes) -> Bytes {

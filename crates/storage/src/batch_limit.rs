@@ -73,7 +73,8 @@ impl BatchLimit {
         self.is_last_short = is_short;
     }
 
-    fn compute_short_bytes(&self) -> usize {
+    /// Returns what the device transfers in [`SHORT_BATCH_DURATION`], but at least one fragment.
+    pub fn compute_short_bytes(&self) -> usize {
         let rate = self.long_rate.get_bytes_per_second().unwrap_or_default();
         SHORT_BATCH_BYTES_MIN.max((rate * SHORT_BATCH_DURATION.as_secs_f64()) as usize)
     }

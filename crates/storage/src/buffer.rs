@@ -19,7 +19,7 @@ pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How long an unused buffer stays mapped.
 pub const BUFFER_RETENTION: Duration = Duration::from_secs(5);
 /// Buffers hold about this much time of traffic.
-const DEMAND_WINDOW: Duration = Duration::from_millis(200);
+pub const DEMAND_WINDOW: Duration = Duration::from_millis(200);
 
 /// Block-aligned zeros, for writes that need no buffer of their own.
 pub static ZEROS: Zeros = Zeros([0; _]);

@@ -61,6 +61,12 @@ impl LimitedDevice {
     }
 }
 
+/// Returns `EPOCHSTORE_READ_CACHE_MIB` in bytes. It replaces the share of the memory to which a target's cache may grow, so that a
+/// small benchmark has the proportions of a large pool.
+pub fn read_cache_limit() -> Option<usize> {
+    std::env::var("EPOCHSTORE_READ_CACHE_MIB").ok()?.parse::<usize>().ok()?.checked_mul(1 << 20)
+}
+
 pub fn sleep_until(time: Instant) {
     std::thread::sleep(time.saturating_duration_since(Instant::now()));
 }

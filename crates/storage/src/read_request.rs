@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, Result, Span, Threshold, define_threshold};
+use epochstore_protocol::{ContainerId, Error, Result, Span, Threshold, define_threshold};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -50,12 +50,23 @@ impl AsRef<[u8]> for ReadBytes {
     }
 }
 
+/// Whose share of the device a read uses. The default is that of the server's own reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ReadClient {
+    /// `None` for maintenance.
+    pub container: Option<ContainerId>,
+    /// Equal for the connections of one host.
+    pub host_id: u64,
+    /// Unique among the open connections.
+    pub connection_id: usize,
+}
+
 /// Receives the outcome of [`Target::submit_read`](crate::Target::submit_read). The methods run on the caller's thread
 /// or on the reader thread, so they must be short. Exactly one of the two `handle_` methods is called.
 pub trait ReadReceiver: Send + 'static {
-    /// Identifies the client. The clients with queued reads get equal shares of the device.
-    fn get_client_id(&self) -> usize {
-        0
+    /// Identifies the client. Containers get equal shares of the reads, as do their hosts and those hosts' connections.
+    fn get_client(&self) -> ReadClient {
+        ReadClient::default()
     }
 
     /// Called every few seconds for one queued read of each client, while the device completes others.
@@ -139,7 +150,7 @@ pub struct ReadRequest {
     /// What to read from the device. It covers `spans`.
     pub bounds: Span,
     pub cache_use: Option<CacheUse>,
-    pub client_id: usize,
+    pub client: ReadClient,
     /// The request's share of the target's bound on queued reads.
     pub permit: Option<OwnedSemaphorePermit>,
     receiver: Arc<dyn SharedReceiver>,
@@ -154,9 +165,9 @@ pub struct CacheUse {
 
 impl ReadRequest {
     pub fn new(pin: SegmentPin, spans: SmallVec<[Span; 2]>, receiver: impl ReadReceiver) -> Self {
-        let (bounds, client_id) = (compute_bounds(&spans), receiver.get_client_id());
+        let (bounds, client) = (compute_bounds(&spans), receiver.get_client());
         let receiver = Arc::new(Mutex::new(Some(receiver)));
-        Self { pin, spans, bounds, cache_use: None, client_id, permit: None, receiver }
+        Self { pin, spans, bounds, cache_use: None, client, permit: None, receiver }
     }
 
     pub fn get_abort_handle(&self) -> AbortHandle {

@@ -1,32 +1,32 @@
 //! Decides the order of a target's reads, and merges neighbours into one device request.
 //!
-//! Clients get equal shares of the bytes, by fair queuing: a request's finish tag is its length plus the end of
-//! its client's previous request or the start of the one in service, and the lowest tag is served first. So a client with few
-//! requests does not wait behind the queues of others. Merging happens only when a read starts and takes in the requests of
-//! all clients, so a longer queue gives fewer and larger device requests.
+//! The bytes are divided by fair queueing: between clients and maintenance, then equally by container, host and connection.
+//! Merging happens only when a read starts and takes in the requests of all clients, so a longer queue gives fewer and larger
+//! device requests.
 
 use std::collections::BTreeMap;
 
 use epochstore_protocol::Span;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use smallvec::{SmallVec, smallvec};
 
 use crate::buffer::HUGE_PAGE_BYTES;
+use crate::fair_queue::{Branch, FairQueue};
 use crate::format::{align_down, align_up};
-use crate::read_request::ReadRequest;
+use crate::read_request::{ReadClient, ReadRequest};
 
 /// Reading a gap of this size costs the device less than another request.
 pub const MERGE_GAP_BYTES_MAX: u32 = 32 << 10;
 
-/// The finish tag, then the sequence number.
-type ServiceOrder = (u64, u64);
+/// Clients get this many times the bytes of rebuild, aggregation, compaction and scrubbing together.
+const CLIENT_WEIGHT: u64 = 3;
 
 /// Orders requests by location.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RequestKey {
     slot: u32,
     start: u32,
-    order: ServiceOrder,
+    sequence: u64,
 }
 
 /// One device request. It fits in a huge page.
@@ -67,34 +67,36 @@ fn compute_cost(request: &ReadRequest) -> u64 {
     u64::from(request.get_required_bounds().length + MERGE_GAP_BYTES_MAX)
 }
 
+fn build_path(ReadClient { container, host_id, connection_id }: ReadClient) -> [Branch; 4] {
+    let class = Branch { id: container.is_some().into(), weight: if container.is_some() { CLIENT_WEIGHT } else { 1 } };
+    let container_id = container.map_or(0, |container| container.0.into());
+    let [container, host, connection] =
+        [container_id, host_id, connection_id as u64].map(|id| Branch { id, weight: 1 });
+    [class, container, host, connection]
+}
+
 /// The reads that have not started.
 #[derive(Default)]
 pub struct ReadScheduler {
     requests: BTreeMap<RequestKey, ReadRequest>,
-    keys: BTreeMap<ServiceOrder, RequestKey>,
+    /// Each key with its sequence number, which orders a connection's requests.
+    queue: FairQueue<(u64, RequestKey)>,
     next_sequence: u64,
-    /// The highest start tag that was served. With finish tags, a new short request would wait for all long ones that tie.
-    virtual_time: u64,
-    /// The finish tag of each client's last request. One at or below `virtual_time` may be missing.
-    client_tags: HashMap<usize, u64>,
 }
 
 impl ReadScheduler {
     pub fn add_request(&mut self, request: ReadRequest) {
-        if self.is_empty() {
-            self.client_tags.clear();
-        } else if self.client_tags.len() == self.client_tags.capacity() {
-            self.client_tags.retain(|_, tag| *tag > self.virtual_time);
-            self.client_tags.reserve(self.client_tags.len());
-        }
-        let tag = self.client_tags.entry(request.client_id).or_default();
-        *tag = self.virtual_time.max(*tag) + compute_cost(&request);
         // The readers of one fragment must be adjacent, so that all of them join its read.
         let start = request.cache_use.map_or(request.bounds, |cache_use| cache_use.key.fragment).start;
-        let key = RequestKey { slot: request.pin.get_slot(), start, order: (*tag, self.next_sequence) };
-        self.keys.insert(key.order, key);
+        let key = RequestKey { slot: request.pin.get_slot(), start, sequence: self.next_sequence };
+        self.queue.add_item(&build_path(request.client), (key.sequence, key), compute_cost(&request));
         self.requests.insert(key, request);
         self.next_sequence += 1;
+    }
+
+    /// Returns the length of the next read before it merges.
+    pub fn get_next_read_bytes(&self) -> Option<usize> {
+        self.queue.get_first().map(|((_, key), _)| self.requests[&key].bounds.length as usize)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,21 +105,16 @@ impl ReadScheduler {
 
     /// Tells each client with a queued request that the queue advances.
     pub fn report_progress(&self) {
-        let mut client_ids = HashSet::default();
-        let requests = self.requests.values().filter(|request| client_ids.insert(request.client_id));
+        let mut connection_ids = HashSet::default();
+        let requests = self.requests.values().filter(|request| connection_ids.insert(request.client.connection_id));
         requests.for_each(ReadRequest::report_progress);
     }
 
     /// Removes the next request together with the neighbours that fit in `bytes_max`, which is at most a huge page.
-    /// Requests without memory are refused.
+    /// Requests without memory are refused. If that is the next one, the result is `None`.
     pub fn take_read(&mut self, bytes_max: usize) -> Option<MergedRead> {
-        let (first_key, first) = loop {
-            let key = *self.keys.first_key_value()?.1;
-            self.virtual_time = self.virtual_time.max(key.order.0 - compute_cost(&self.requests[&key]));
-            if let Some(request) = self.admit_request(key) {
-                break (key, request);
-            }
-        };
+        let ((_, first_key), _) = self.queue.get_first()?;
+        let first = self.admit_request(first_key)?;
         let mut read = MergedRead { slot: first_key.slot, bounds: first.bounds, requests: smallvec![first] };
         while let Some((key, bounds)) = self.find_neighbour(first_key, &read, bytes_max) {
             if let Some(request) = self.admit_request(key) {
@@ -130,8 +127,9 @@ impl ReadScheduler {
 
     /// Removes a request, and returns it unless it was refused.
     fn admit_request(&mut self, key: RequestKey) -> Option<ReadRequest> {
-        self.keys.remove(&key.order);
-        self.requests.remove(&key)?.admit_read()
+        let request = self.requests.remove(&key)?;
+        self.queue.remove_item(&build_path(request.client), (key.sequence, key));
+        request.admit_read()
     }
 
     /// Returns a request next to `origin` that `read` can take in, and the resulting bounds.
@@ -151,11 +149,15 @@ mod tests {
     const UNIT_BYTES: u32 = 64 << 10;
 
     /// Adds a read of one unit at each (slot, unit index).
-    fn add_requests(scheduler: &mut ReadScheduler, client_id: usize, locations: impl IntoIterator<Item = (u32, u32)>) {
+    fn add_requests(
+        scheduler: &mut ReadScheduler,
+        connection_id: usize,
+        locations: impl IntoIterator<Item = (u32, u32)>,
+    ) {
         for (slot, unit_index) in locations {
             let spans = smallvec![Span { start: unit_index * UNIT_BYTES, length: UNIT_BYTES }];
             let (mut request, _) = PendingRead::prepare(SegmentPin::new(slot), spans);
-            request.client_id = client_id;
+            request.client.connection_id = connection_id;
             scheduler.add_request(request);
         }
     }
@@ -174,6 +176,24 @@ mod tests {
         let reads = Vec::from_iter(std::iter::from_fn(|| describe_next_read(&mut scheduler)));
         assert_eq!(reads, [(0, 8, 32), (0, 0, 8), (1, 40, 2), (1, 42, 1)]);
         assert!(scheduler.is_empty());
+    }
+
+    #[test]
+    fn shares_are_by_class_container_and_host_however_many_connections_each_has() {
+        let (mut scheduler, mut unit_indexes) = (ReadScheduler::default(), (0..).step_by(2));
+        let clients = [(None, 0, 30), (Some(1), 1, 1), (Some(2), 2, 1), (Some(2), 3, 40)];
+        for (slot, (container, host_id, connection_count)) in (0..).zip(clients) {
+            for (index, unit_index) in (0..400).zip(&mut unit_indexes) {
+                let spans = smallvec![Span { start: unit_index * UNIT_BYTES, length: UNIT_BYTES }];
+                let (mut request, _) = PendingRead::prepare(SegmentPin::new(slot), spans);
+                let container = container.map(epochstore_protocol::ContainerId);
+                request.client = ReadClient { container, host_id, connection_id: index % connection_count };
+                scheduler.add_request(request);
+            }
+        }
+        let mut counts = [0; 4];
+        (0..160).for_each(|_| counts[describe_next_read(&mut scheduler).unwrap().0 as usize] += 1);
+        assert_eq!(counts, [40, 60, 30, 30]);
     }
 
     #[test]

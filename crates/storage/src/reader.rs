@@ -1,6 +1,6 @@
 //! The reader thread: keeps many merged reads in flight with io_uring.
 //!
-//! It shares nothing with the writer thread, so reads do not queue behind `fdatasync`. After an idle period it exits,
+//! The writer thread only tells it what it needs of the device (`device_share`). After an idle period it exits,
 //! which releases its buffers and its ring. Where io_uring is denied, the same thread calls `pread`.
 
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
@@ -18,6 +18,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use smallvec::{SmallVec, smallvec};
 
 use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
+use crate::device_share::{DeviceShare, ReadDemand, ReadLimits, ReadPermission, SMALL_READ_BYTES_MAX, WriteDemand};
 use crate::disk::{Disk, DiskFile, FileId, tolerate_damage};
 use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
 use crate::read_cache::{BufferLease, ReadCache};
@@ -32,11 +33,6 @@ pub const READ_BYTES_MAX: u32 = STORED_FRAGMENT_BYTES_MAX as u32;
 const QUEUE_DEPTH: usize = 64;
 /// Submitting blocks while the device's queue is full, so completions are handled after this many reads have started.
 const SUBMISSION_READ_COUNT_MAX: usize = 8;
-/// Reads start while fewer bytes are in flight than the device delivers in about 12 ms, within these bounds. Further reads
-/// would only wait in the device's queue, where they cannot merge, and where they delay commits and other clients.
-const IN_FLIGHT_BYTES_MIN: usize = 768 << 10;
-const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
-const IN_FLIGHT_DEMAND_DIVISOR: usize = 16;
 /// The cache may always keep what the device delivers in about a second.
 const CACHE_DEMAND_FACTOR: usize = 5;
 /// A shorter rest of a page does not limit the next read, because a full fragment would not fit.
@@ -51,6 +47,7 @@ struct ReaderState {
     wakeup: OwnedFd,
     cache: Mutex<ReadCache>,
     monitor: Mutex<ReadMonitor>,
+    share: Mutex<DeviceShare>,
 }
 
 impl ReaderState {
@@ -79,7 +76,21 @@ impl Reader {
         let wakeup = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
             .map_err(|error| Error::Io(format!("cannot create an eventfd: {error}")))?;
         let (queue, cache, monitor) = (WorkerQueue::new(), Mutex::new(ReadCache::new()), Mutex::default());
-        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue, wakeup, cache, monitor })))
+        let share = Mutex::new(DeviceShare::new());
+        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue, wakeup, cache, monitor, share })))
+    }
+
+    /// Called by the writer before and after its operations.
+    pub fn record_write_demand(&self, demand: WriteDemand) {
+        let total_written_bytes = self.0.disk.counters.write_bytes.load(Ordering::Relaxed);
+        if self.0.share.lock().record_writes(demand, total_written_bytes, Instant::now()) {
+            self.wake_thread();
+        }
+    }
+
+    fn wake_thread(&self) {
+        // This fails only if the counter is saturated, and then the thread wakes anyway.
+        let _ = rustix::io::write(&self.0.wakeup, &1u64.to_ne_bytes());
     }
 
     /// Fails all unfinished and later reads with `refusal`, until the next call.
@@ -122,6 +133,8 @@ impl Reader {
 
     /// See [`ReadCache::set_memory_limit`].
     pub fn set_cache_limit(&self, byte_count: usize) {
+        #[cfg(feature = "discarding-device")]
+        let byte_count = crate::limited_device::read_cache_limit().unwrap_or(byte_count);
         self.0.cache.lock().set_memory_limit(byte_count);
     }
 
@@ -141,8 +154,7 @@ impl Reader {
         let requests = SmallVec::<[_; 1]>::from_iter(requests.into_iter().filter_map(register_read));
         match self.0.queue.push_items(requests) {
             WorkerAction::None => {}
-            // This fails only if the counter is saturated, and then the thread wakes anyway.
-            WorkerAction::Wake => _ = rustix::io::write(&self.0.wakeup, &1u64.to_ne_bytes()),
+            WorkerAction::Wake => self.wake_thread(),
             WorkerAction::Start => {
                 let (state, builder) = (Arc::clone(&self.0), thread::Builder::new().name("storage-reader".to_owned()));
                 if let Err(error) = builder.spawn(|| ReaderThread::new(state).run()) {
@@ -244,6 +256,9 @@ struct ReaderThread {
     in_flight: Vec<Option<StartedRead>>,
     unused_indexes: Vec<usize>,
     in_flight_bytes: usize,
+    last_completion_time: Instant,
+    /// Set while the next read waits for the writer: when to ask again at the latest.
+    deferral_deadline: Option<Instant>,
 }
 
 impl ReaderThread {
@@ -254,6 +269,8 @@ impl ReaderThread {
             demand: BufferDemand::new(),
             scheduler: ReadScheduler::default(),
             in_flight_bytes: 0,
+            last_completion_time: Instant::now(),
+            deferral_deadline: None,
             in_flight: (0..QUEUE_DEPTH).map(|_| None).collect(),
             unused_indexes: (0..QUEUE_DEPTH).collect(),
         }
@@ -271,7 +288,9 @@ impl ReaderThread {
                 report_time = Some(Instant::now());
                 self.scheduler.report_progress();
             }
-            self.state.disk.speed.record_read_backlog(!self.scheduler.is_empty(), self.in_flight_bytes);
+            // Reads that wait for the writer say nothing about the device's speed.
+            let has_backlog = !self.scheduler.is_empty() && self.deferral_deadline.is_none();
+            self.state.disk.speed.record_read_backlog(has_backlog, self.in_flight_bytes);
             if has_progress {
                 continue;
             }
@@ -279,11 +298,15 @@ impl ReaderThread {
             if !is_reading {
                 self.state.monitor.lock().busy_since = None;
             }
-            if !self.scheduler.is_empty() {
+            if !is_reading && self.scheduler.is_empty() {
+                self.state.share.lock().record_idle_reader();
+            }
+            let is_active = is_reading || self.deferral_deadline.is_some();
+            if has_backlog {
                 // A new request could not start before a completion, so it need not wake this thread.
                 debug_assert!(is_reading, "only reads in flight keep others from starting");
                 self.wait_for_event();
-            } else if !self.state.queue.wait_for_items(|| self.wait_for_event() || is_reading || self.release_pages()) {
+            } else if !self.state.queue.wait_for_items(|| self.wait_for_event() || is_active || self.release_pages()) {
                 return;
             }
         }
@@ -311,21 +334,26 @@ impl ReaderThread {
         }
     }
 
-    /// Starts a few reads unless enough are in flight, and returns whether it started any.
+    /// Starts a few reads unless enough are in flight or the writer needs the device. Returns whether it took any request.
     fn start_reads(&mut self) -> bool {
         let demand_bytes = self.demand.record_transfer(0);
-        let window_bytes = (demand_bytes / IN_FLIGHT_DEMAND_DIVISOR).clamp(IN_FLIGHT_BYTES_MIN, IN_FLIGHT_BYTES_MAX);
-        let mut started_count = 0;
-        while started_count < SUBMISSION_READ_COUNT_MAX
+        let are_commits_expected = self.state.share.lock().are_commits_expected(Instant::now());
+        let ReadLimits { window_bytes, merged_bytes_max } = ReadLimits::compute(demand_bytes, are_commits_expected);
+        let mut taken_count = 0;
+        self.deferral_deadline = None;
+        while taken_count < SUBMISSION_READ_COUNT_MAX
             && !self.unused_indexes.is_empty()
             && self.in_flight_bytes < window_bytes
-            && let Some(read) = self.scheduler.take_read(self.choose_read_bytes())
+            && let Some(permitted_bytes) = self.request_next_read()
         {
+            taken_count += 1;
+            let bytes_max = self.choose_read_bytes().min(merged_bytes_max).min(permitted_bytes);
+            let Some(read) = self.scheduler.take_read(bytes_max) else { continue };
+            self.state.share.lock().record_read(read.get_length(), window_bytes);
             let mut cache = self.state.cache.lock();
             cache.set_capacity(demand_bytes * CACHE_DEMAND_FACTOR);
             let lease = cache.lease_range(read.get_length(), Instant::now());
             drop(cache);
-            started_count += 1;
             self.demand.record_transfer(read.get_length());
             self.state.disk.counters.read_count.fetch_add(1, Ordering::Relaxed);
             match self.open_segment(read.slot) {
@@ -343,7 +371,21 @@ impl ReaderThread {
                 }
             }
         }
-        started_count > 0
+        taken_count > 0
+    }
+
+    /// Returns the length up to which the next read may merge, if there is one and it may start.
+    fn request_next_read(&mut self) -> Option<usize> {
+        let idle_since = (self.in_flight_bytes == 0).then_some(self.last_completion_time);
+        let read = ReadDemand { byte_count: self.scheduler.get_next_read_bytes()?, idle_since };
+        match self.state.share.lock().request_read(read, Instant::now()) {
+            ReadPermission::Granted => Some(HUGE_PAGE_BYTES),
+            ReadPermission::SmallOnly => Some(SMALL_READ_BYTES_MAX),
+            ReadPermission::DeferredUntil(deadline) => {
+                self.deferral_deadline = Some(deadline);
+                None
+            }
+        }
     }
 
     /// Returns the length up to which the next read merges.
@@ -361,7 +403,11 @@ impl ReaderThread {
     }
 
     fn start_read(&mut self, started: StartedRead) {
-        let Some(ring) = &mut self.ring else { return started.finish(&self.state, 0) };
+        let Some(ring) = &mut self.ring else {
+            started.finish(&self.state, 0);
+            self.last_completion_time = Instant::now();
+            return;
+        };
         let index = self.unused_indexes.pop().expect("the caller checked for an unused index");
         let descriptor = types::Fd(started.file.file.as_raw_fd());
         let length = started.read.get_length() - self.state.disk.count_omitted_bytes(started.read.get_length());
@@ -390,18 +436,20 @@ impl ReaderThread {
             let omitted_bytes = self.state.disk.count_omitted_bytes(started.read.get_length());
             started.finish(&self.state, usize::try_from(completion.result()).unwrap_or(0) + omitted_bytes);
             self.unused_indexes.push(index);
-            has_work = true;
+            (self.last_completion_time, has_work) = (Instant::now(), true);
         }
         has_work
     }
 
-    /// Blocks until a read completes or is submitted, and returns false after a timeout.
+    /// Blocks until a read completes, is submitted or may start, and returns false after a timeout.
     fn wait_for_event(&self) -> bool {
         // SAFETY: the ring outlives this function.
         let ring = self.ring.as_ref().map(|ring| unsafe { BorrowedFd::borrow_raw(ring.as_raw_fd()) });
         let mut descriptors: SmallVec<[PollFd<'_>; 2]> = smallvec![PollFd::new(&self.state.wakeup, PollFlags::IN)];
         descriptors.extend(ring.map(|ring| PollFd::from_borrowed_fd(ring, PollFlags::IN)));
-        let result = poll(&mut descriptors, Timespec::try_from(BUFFER_RETENTION).ok().as_ref());
+        let timeout =
+            self.deferral_deadline.map_or(BUFFER_RETENTION, |time| time.saturating_duration_since(Instant::now()));
+        let result = poll(&mut descriptors, Timespec::try_from(timeout).ok().as_ref());
         if !descriptors[0].revents().is_empty() {
             // This only resets the counter.
             let _ = rustix::io::read(&self.state.wakeup, &mut [0; 8]);

@@ -40,6 +40,7 @@ pub(crate) struct ReplyChannel {
     pub(crate) outbox: Outbox<Option<Charge>>,
     pub(crate) link: Arc<Link>,
     pub(crate) flow_id: u64,
+    host_id: u64,
     /// The latest cancelled requests whose reply was not waiting for the link. It may have been sent, or be unfinished.
     cancelled_ids: parking_lot::Mutex<BTreeSet<u64>>,
     backlog_report_time: parking_lot::Mutex<Option<Instant>>,
@@ -78,6 +79,7 @@ impl ReplyChannel {
     ) -> Arc<Self> {
         Arc::new(Self {
             flow_id: link.add_flow(class, host_id),
+            host_id,
             link,
             claims,
             cancelled_ids: <_>::default(),
@@ -306,6 +308,11 @@ impl Responder {
     /// Returns a number that no other open connection has, or zero for a notification.
     pub fn get_connection_id(&self) -> usize {
         self.charge.as_ref().map_or(0, |charge| Arc::as_ptr(&charge.channel).addr())
+    }
+
+    /// Returns a number that the connections of one peer host share, or zero for a notification.
+    pub fn get_host_id(&self) -> u64 {
+        self.charge.as_ref().map_or(0, |charge| charge.channel.host_id)
     }
 
     /// Returns the time since the request or its announcement arrived.

@@ -317,3 +317,20 @@ fn concurrent_fills_keep_their_bytes_and_a_failed_one_leaves_nothing() {
     assert_eq!(target.get_status().fragment_count, 80);
     verify_fragments(&target, (0..160).step_by(2), LENGTH);
 }
+
+#[test]
+fn reads_beyond_their_credit_complete_while_a_backlog_of_writes_is_stalled() {
+    const LENGTH: usize = 250_000;
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..40, LENGTH);
+    target.set_stalled(true);
+    let start = |number: u32| start_store(&target, number, 1, &generate_bytes(number.into(), MIB), Priority::Client);
+    let outcomes = Vec::from_iter((40..43).map(start));
+    wait_until(|| !target.get_stall_duration().is_zero());
+    verify_fragments(&target, 0..40, LENGTH);
+    assert!(outcomes.iter().all(|outcome| outcome.try_recv().is_err()), "the writes were not stalled");
+    target.set_stalled(false);
+    outcomes.into_iter().for_each(|outcome| outcome.recv_timeout(TIMEOUT).unwrap().unwrap());
+    verify_fragments(&target, 40..43, MIB);
+}
