@@ -11,10 +11,12 @@ allowed one hedge of any size in advance, and that of a partial read costs up to
 A hedge may now exceed the budget only by 512 KiB. The blocking restart then took 11.8 s, with 1.01 bytes per byte. That is 80% of the links;
 the devices read 1.12 bytes per byte, and so allow 89%. The job was `scale-model` with a quarter of its ranks and rates.
 
-The cost: in a session that has read little, a partial read of more than 32 KiB of a paused holder's fragment waits for the pool's
-detection or for 3 s of silence. Asking the holder whether it is alive would tell a queue from a pause, but its answer would also reset the timeout of a hung disk.
-With one of 18 servers paused, the slowest of a new session's 24 gets of 200 KiB or 1 MiB took 1.0 to 2.2 s in four trials, against 0.07 to 0.9 s in 0.5.0.
-That is paid once per session. Gets of 16 KiB and of 4 MiB took under 0.1 s in both.
+That alone made a session that has read little wait for the pool's detection of a paused holder, in a partial read of more than 32 KiB. With one of 18
+servers paused, the slowest of a new session's 24 gets of 200 KiB or 1 MiB took 1.0 to 2.2 s in four trials, against 0.07 to 0.9 s in 0.5.0.
+
+So a read that the bound refuses now sends the holder a request that needs no disk, which tells a queue from a pause. If it has no answer after 0.1 s, the
+hedge starts. An answer also ends the silence of a server whose disk hangs, so a holder is probed only every 6 s, and such a read waits about 3 s as before.
+A probe on a separate connection would not end the silence, but would add a handshake to each rank's first reads.
 
 ## Stripes with a lost fragment
 
