@@ -1,4 +1,4 @@
-"""Time a checkpoint alone, and beside ranks that read another one as fast as they can. Prints one JSON line per container.
+"""Time a checkpoint alone, and beside ranks that read another one as fast as they can. Prints one JSON line per case.
 
 Needs `epochstore` on PATH and the C library in PKG_CONFIG_PATH. Modelled disks need `--features discarding-device`.
 """
@@ -79,6 +79,8 @@ def measure_container(options: argparse.Namespace, servers: Servers, readers: Jo
 
 def main() -> None:
     options, hosts = build_parser().parse_args(), HostGroup()
+    # The readers repeat their passes, which a large cache could serve without the devices.
+    os.environ.setdefault("EPOCHSTORE_READ_CACHE_MIB", "32")
     if options.device_limits:
         os.environ["EPOCHSTORE_DEVICE_LIMITS"] = options.device_limits
     with tempfile.TemporaryDirectory(prefix="greedy-readers-", dir=options.directory) as name:
