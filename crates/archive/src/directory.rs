@@ -1,6 +1,7 @@
 //! The directory of an archive. It contains no paths: every name follows from an index.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs};
@@ -131,15 +132,10 @@ impl Archive {
 
     /// Opens a complete archive of `kind` for reading. It opens no data file.
     pub async fn open(directory: &Path, kind: &str) -> Result<Self> {
-        let (directory, kind) = (directory.to_owned(), kind.to_owned());
+        let (archive, directory) = (Self::open_header(directory, kind).await?, directory.to_owned());
         run_blocking(move || {
-            let (archive, path) = (Self::read_header(&directory)?, directory.join(MANIFEST_NAME));
-            let ArchiveHeader { id, file_count, kind: ref actual_kind, .. } = *archive.header;
-            if *actual_kind != kind {
-                return Err(Error::InvalidArgument(format!(
-                    "{directory:?} is an archive of kind {actual_kind:?}, not {kind:?}"
-                )));
-            }
+            let path = directory.join(MANIFEST_NAME);
+            let ArchiveHeader { id, file_count, .. } = *archive.header;
             let manifest: Vec<FileSummary> = match read_value(path.clone(), Some(id), MANIFEST_INDEX) {
                 Err(Error::NotFound(_)) => {
                     let missing_count = archive.find_missing_files(&list_names(&directory)?).count();
@@ -156,6 +152,47 @@ impl Archive {
             Ok(Self { manifest: Some(manifest.into()), ..archive })
         })
         .await
+    }
+
+    /// Opens an existing archive of `kind` for writing. It need not be complete.
+    pub async fn open_header(directory: &Path, kind: &str) -> Result<Self> {
+        let owned_directory = directory.to_owned();
+        let archive = run_blocking(move || Self::read_header(&owned_directory)).await?;
+        match &archive.header.kind {
+            actual_kind if actual_kind == kind => Ok(archive),
+            actual_kind => Err(Error::InvalidArgument(format!(
+                "{directory:?} is an archive of kind {actual_kind:?}, not {kind:?}"
+            ))),
+        }
+    }
+
+    /// Returns whether `directory` has a manifest, without reading it.
+    pub fn has_manifest(directory: &Path) -> Result<bool> {
+        Ok(list_names(directory)?.contains(MANIFEST_NAME))
+    }
+
+    /// Removes an archive. After a failure, what remains is incomplete. The call blocks.
+    pub fn remove(directory: &Path) -> Result<()> {
+        if Self::has_manifest(directory)? {
+            let path = directory.join(MANIFEST_NAME);
+            fs::remove_file(&path).map_err(|error| convert_io_error("remove", &path, error))?;
+            sync_directory(directory)?;
+        }
+        fs::remove_dir_all(directory).map_err(|error| convert_io_error("remove", directory, error))
+    }
+
+    /// Excludes other callers until the result is dropped or this process ends, if the file system has locks.
+    pub fn lock_header(&self) -> Result<fs::File> {
+        let path = self.directory.join(HEADER_NAME);
+        // NFS grants an exclusive lock only to a writer.
+        let file = fs::OpenOptions::new().read(true).write(true).custom_flags(libc::O_NOFOLLOW).open(&path);
+        let file = file.map_err(|error| convert_io_error("lock", &path, error))?;
+        match file.try_lock() {
+            Err(fs::TryLockError::WouldBlock) => {
+                Err(Error::ConditionFailed(format!("another process is changing {:?}", self.directory)))
+            }
+            Ok(()) | Err(fs::TryLockError::Error(_)) => Ok(file),
+        }
     }
 
     fn read_header(directory: &Path) -> Result<Self> {
@@ -256,6 +293,17 @@ impl Archive {
     pub async fn check_files(&self, files: Vec<u32>) -> Result<()> {
         let archive = self.clone();
         run_blocking(move || files.into_iter().try_for_each(|index| archive.open_file(index).map(drop))).await
+    }
+
+    /// Like [`Self::check_files`] for all files of an archive that is open for reading. Returns their total length.
+    pub async fn check_all_files(&self) -> Result<u64> {
+        self.check_files((0..self.header.file_count).collect()).await?;
+        Ok(self.count_data_bytes())
+    }
+
+    /// Returns the total length of the data files of an archive that is open for reading.
+    pub fn count_data_bytes(&self) -> u64 {
+        (0..self.header.file_count).map(|index| self.get_file_bytes(index)).fold(0, u64::saturating_add)
     }
 
     /// Returns the records of a data file. Each is verified before it is delivered, and the file before their end.

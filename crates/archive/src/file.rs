@@ -23,7 +23,7 @@ const RECORD_HEADER_BYTES: usize = 16;
 /// A [`FileSummary`].
 const TRAILER_BYTES: usize = 16;
 /// Upper bound of a record's key and payload together, and so of what a damaged length makes a reader allocate.
-const RECORD_BYTES_MAX: usize = 256 << 20;
+pub const RECORD_BYTES_MAX: usize = 256 << 20;
 /// A writer starts the device's writes after this many bytes, so that its final `fsync` has little left to do.
 const WRITEBACK_BYTES: u64 = 4 << 20;
 /// Separates a file's name from the random suffix that it has until it is durable.
@@ -87,7 +87,8 @@ fn compute_checksum<'a>(previous_checksum: u64, parts: impl IntoIterator<Item = 
     digest.finalize()
 }
 
-pub(crate) fn convert_io_error(action: &str, path: &Path, error: io::Error) -> Error {
+/// Returns the error of an `action` on `path`.
+pub fn convert_io_error(action: &str, path: &Path, error: io::Error) -> Error {
     let message = format!("cannot {action} {path:?}: {error}");
     match error.kind() {
         io::ErrorKind::NotFound => Error::NotFound(message),
@@ -100,7 +101,8 @@ pub(crate) fn reject_file(path: &Path, defect: impl std::fmt::Display) -> Error 
     Error::Corrupt(format!("archive file {path:?} {defect}; restore it, or delete it and write the archive again"))
 }
 
-pub(crate) fn sync_directory(path: &Path) -> Result<()> {
+/// Makes the names in a directory durable.
+pub fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).map_err(|error| convert_io_error("sync", path, error))
 }
 

@@ -24,8 +24,8 @@ mod progress;
 mod tests;
 
 pub use directory::{Archive, ArchiveHeader, ArchiveId};
-pub use file::Record;
-pub use part::Part;
-pub use pipeline::{Pipeline, RecordStream};
+pub use file::{RECORD_BYTES_MAX, Record, convert_io_error, sync_directory};
+pub use part::{Part, choose_file_count};
+pub use pipeline::{Pipeline, RecordLoad, RecordStream, run_blocking};
 pub use plan::{Loads, Plan, PlanItem};
 pub use progress::Progress;

@@ -22,7 +22,7 @@ pub struct Part {
 }
 
 /// Returns the count of equally large files for `total_bytes`.
-pub(crate) fn choose_file_count(total_bytes: u64) -> u32 {
+pub fn choose_file_count(total_bytes: u64) -> u32 {
     let file_count = match total_bytes / FILE_BYTES_MIN.get_value_for(total_bytes / 2) {
         0 => 1,
         file_count @ ..PREFERRED_FILE_COUNT => 1 << file_count.ilog2(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochstore_protocol::{Error, Result};
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinError, JoinHandle, JoinSet};
 
@@ -28,13 +28,13 @@ pub struct Pipeline {
 }
 
 /// Produces one record.
-pub(crate) struct RecordLoad {
+pub struct RecordLoad {
     /// What the record and its load take.
-    pub(crate) memory_bytes: u64,
+    pub memory_bytes: u64,
     /// The record's share of the [`Progress`].
-    pub(crate) progress_bytes: u64,
+    pub progress_bytes: u64,
     /// It is spawned once its memory is available.
-    pub(crate) future: BoxFuture<'static, Result<Record>>,
+    pub future: BoxFuture<'static, Result<Record>>,
 }
 
 /// The records of one file, in order. Dropping it cancels their loads.
@@ -72,7 +72,8 @@ fn unwrap_task_result<T>(result: Result<Result<T>, JoinError>) -> Result<T> {
     })
 }
 
-pub(crate) async fn run_blocking<T: Send + 'static>(call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+/// Runs `call` on a thread that may block.
+pub async fn run_blocking<T: Send + 'static>(call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     unwrap_task_result(tokio::task::spawn_blocking(call).await)
 }
 
@@ -98,10 +99,11 @@ impl Pipeline {
     }
 
     /// Runs `loads` concurrently, and returns their records in order.
-    pub(crate) fn load_records(&self, loads: impl Iterator<Item = RecordLoad> + Send + 'static) -> RecordStream {
+    pub fn load_records(&self, loads: impl Stream<Item = Result<RecordLoad>> + Send + 'static) -> RecordStream {
         let (pipeline, (sender, receiver)) = (self.clone(), mpsc::unbounded_channel());
         let producer = tokio::spawn(async move {
-            for RecordLoad { memory_bytes, progress_bytes, future } in loads {
+            let mut loads = std::pin::pin!(loads);
+            while let Some(RecordLoad { memory_bytes, progress_bytes, future }) = loads.try_next().await? {
                 let receipt = pipeline.reserve_memory(memory_bytes, progress_bytes).await;
                 // A dropped receiver also cancels this task.
                 let _ = sender.send((PendingRecord::Loading(Task(tokio::spawn(future))), receipt));

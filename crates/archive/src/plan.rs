@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochstore_protocol::{Result, encode};
-use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, stream};
 use sha2::{Digest, Sha256};
 
 use crate::part::choose_file_count;
@@ -100,12 +100,12 @@ impl Plan {
 
     /// Starts the loads of a file's records.
     pub fn load_file(&self, file: u32, pipeline: &Pipeline) -> RecordStream {
-        pipeline.load_records(self.select_records(file).into_iter().flat_map(|(item, records)| {
+        pipeline.load_records(stream::iter(self.select_records(file).into_iter().flat_map(|(item, records)| {
             (item.build_loads)(records.clone()).zip(records).map(move |(future, index)| {
                 let progress_bytes = item.locate_record(index + 1) - item.locate_record(index);
-                RecordLoad { memory_bytes: item.memory_bytes, progress_bytes, future }
+                Ok(RecordLoad { memory_bytes: item.memory_bytes, progress_bytes, future })
             })
-        }))
+        })))
     }
 
     fn select_records(&self, file: u32) -> Vec<(Arc<PlanItem>, Range<u64>)> {

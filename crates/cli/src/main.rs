@@ -21,7 +21,8 @@ use epochstore_protocol::get_version_text;
 use epochstore_server::{ServerArguments, run_server_command};
 
 use crate::commands::{
-    array, check, checkpoint, cluster, container, credential, demo, get, mount, pool, put, snapshot, status, wait,
+    array, backup, check, checkpoint, cluster, container, credential, demo, get, mount, pool, put, snapshot, status,
+    wait,
 };
 use crate::context::Context;
 
@@ -70,6 +71,9 @@ enum Command {
     /// List, describe and retain the checkpoints of a run
     #[command(subcommand)]
     Checkpoint(checkpoint::Command),
+    /// Back up a container while it is in use, or restore it into any pool
+    #[command(subcommand)]
+    Backup(backup::Command),
     /// Serve a container's files at a directory, in the foreground, until SIGTERM
     Mount(mount::Arguments),
     /// Create or revoke credentials
@@ -110,6 +114,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
         Command::Array(command) => run_on_runtime(array::run_command(context, command)),
         Command::Snapshot(command) => run_on_runtime(snapshot::run_command(context, command)),
         Command::Checkpoint(command) => run_on_runtime(checkpoint::run_command(context, command)),
+        Command::Backup(command) => run_on_runtime(backup::run_command(context, command)),
         Command::Mount(arguments) => {
             run_on_workers(mount::WORKER_COUNT_MAX, mount::SHUTDOWN_TIMEOUT, mount::run_command(context, arguments))
         }

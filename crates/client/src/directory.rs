@@ -87,7 +87,7 @@ impl ArrayRecord {
         build_put_operation(build_name_key(name), encode_into(self, vec![RECORD_FORMAT_VERSION]).into())
     }
 
-    fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
         match bytes {
             [RECORD_FORMAT_VERSION, body @ ..] => Ok(decode(body)?),
             _ => Err(Error::Malformed(format!(

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Change, Epoch, Mutation, ObjectId, Query, QueryResult, ValueKey, decode, encode};
+use bytes::Bytes;
+use epochstore_protocol::{Change, Epoch, GroupId, Mutation, ObjectId, Query, QueryResult, ValueKey, decode, encode};
 use epochstore_session::WriteOperation;
 
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
@@ -12,13 +13,13 @@ use crate::object::RESERVED_OBJECT_MIN;
 use crate::run_settings::{
     ATTEMPTS_DKEY, KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, RUN_OBJECT, SETTINGS_DKEY, unlist_record,
 };
-use crate::support::{reject_reply, validate_name};
+use crate::support::{reject_reply, run_requests, validate_name};
 use crate::values::build_put_operation;
 use crate::view::{View, retry_read};
 use crate::{Array, Container, Error, KeyRange, Object, ReadPosition, Result, Selection, Versioned};
 
 /// Its one value is the servers' wall time at the last rollback of a file tree. Part of the stored format.
-const ROLLBACK_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 2);
+pub(crate) const ROLLBACK_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 2);
 const ROLLBACK_DKEY: &[u8] = b"rollback";
 const ROLLBACK_AKEY: &[u8] = b"time";
 
@@ -217,19 +218,30 @@ fn index_by_object(arrays: &[Array]) -> BTreeMap<ObjectId, &Array> {
     arrays.iter().map(|array| (array.get_object(), array)).collect()
 }
 
-async fn list_changes(view: &mut View<'_>, base: Epoch) -> Result<Vec<Change>> {
-    let groups = view.container.get_pool().list_groups();
-    let mut queries: Vec<_> = groups.into_iter().map(|group| (group, Query::Changes { base, cursor: None })).collect();
-    let mut all_changes = Vec::new();
-    while !queries.is_empty() {
-        let results = view.run_queries(queries.clone()).await?;
-        for ((group, _), result) in std::mem::take(&mut queries).into_iter().zip(results) {
-            let QueryResult::Changes { changes, cursor } = result else { return Err(reject_reply(result)) };
-            all_changes.extend(changes);
-            if cursor.is_some() {
-                queries.push((group, Query::Changes { base, cursor }));
-            }
+async fn list_changes(view: &View<'_>, base: Epoch) -> Result<Vec<Change>> {
+    let list_group = |group| async move {
+        let mut view = view.clone();
+        let (mut changes, mut cursor) = list_change_page(&mut view, group, base, None).await?;
+        while cursor.is_some() {
+            let page;
+            (page, cursor) = list_change_page(&mut view, group, base, cursor).await?;
+            changes.extend(page);
         }
+        Ok(changes)
+    };
+    let listings = view.container.get_pool().list_groups().into_iter().map(list_group).collect();
+    Ok(run_requests(listings).await?.into_iter().flatten().collect())
+}
+
+/// Returns one page of a group's changes since `base`, and the cursor of the next one.
+pub(crate) async fn list_change_page(
+    view: &mut View<'_>,
+    group: GroupId,
+    base: Epoch,
+    cursor: Option<Bytes>,
+) -> Result<(Vec<Change>, Option<Bytes>)> {
+    match view.run_queries(vec![(group, Query::Changes { base, cursor })]).await?.pop() {
+        Some(QueryResult::Changes { changes, cursor }) => Ok((changes, cursor)),
+        other => Err(reject_reply(other)),
     }
-    Ok(all_changes)
 }

@@ -26,6 +26,7 @@ mod batch;
 mod blocking;
 mod coalescer;
 mod container;
+mod delta;
 mod directory;
 mod error;
 mod history;
@@ -48,12 +49,13 @@ mod write_buffer;
 
 pub use array::{
     Array, ArrayDefinition, ArrayHandle, CachedRead, Coordinates, DEFAULT_CHUNK_BYTES, OwnedArray, ReadAhead,
-    ReadSummary, Segment, Selection,
+    ReadSummary, RegionContents, Segment, Selection,
 };
 pub use batch::Batch;
 pub use blocking::Blocking;
 pub use bytes::Bytes;
 pub use container::{Container, ContainerHandle};
+pub use delta::{DeltaBatch, DeltaExclusions, DeltaReader, DeltaSlice, DeltaWriter, PendingBatch};
 pub use epochstore_protocol::{
     Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, NewServer,
     ObjectId, Redundancy, ServerId, ServerState, Snapshot, ValueKey, Weight,

@@ -196,6 +196,12 @@ impl Pool {
         self.update_service(PoolRequest::DeleteContainer(container.get_id())).await
     }
 
+    /// Publishes a container that has been filled under a longer name. Existing handles keep the old name.
+    pub async fn rename_container(&self, container: ContainerId, name: &str) -> Result<()> {
+        validate_name("container", name)?;
+        self.update_service(PoolRequest::RenameContainer(container, name.into())).await
+    }
+
     pub(crate) async fn fetch_container_record(&self, key: ContainerKey) -> Result<Arc<ContainerRecord>> {
         let request = match &key {
             ContainerKey::Name(name) => PoolRequest::OpenContainer(name.clone()),
@@ -217,7 +223,8 @@ impl Pool {
         }
     }
 
-    pub(crate) fn list_groups(&self) -> Vec<GroupId> {
+    /// Lists the groups, whose count never changes.
+    pub fn list_groups(&self) -> Vec<GroupId> {
         (0..self.shared.group_count).map(GroupId).collect()
     }
 

@@ -90,7 +90,7 @@ async fn load_values(
     Ok(values)
 }
 
-async fn load_value(
+pub(crate) async fn load_value(
     container: &Container,
     group: GroupId,
     key: &ValueKey,

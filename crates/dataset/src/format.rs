@@ -289,6 +289,11 @@ pub(crate) fn open_attempt_object(container: &Container, attempt: AttemptId) -> 
     container.open_object(id).expect("the id is not reserved for arrays")
 }
 
+/// Returns whether `object` is that of an attempt or of the index shards.
+pub(crate) fn is_data_object(object: ObjectId) -> bool {
+    (INDEX_OBJECT.0..=FIRST_ATTEMPT_OBJECT + u128::from(u64::MAX)).contains(&object.0)
+}
+
 pub(crate) fn open_index_object(container: &Container) -> Object {
     container.open_object(INDEX_OBJECT).expect("the id is not reserved for arrays")
 }

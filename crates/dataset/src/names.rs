@@ -13,6 +13,9 @@ pub(crate) const WRITER_DKEY_COUNT: u64 = 16;
 /// The prefix of the arrays that incremental variables keep across attempts.
 pub(crate) const INCREMENTAL_PREFIX: &str = "incremental/";
 
+/// The prefix of the arrays of disk formats 1 and 2, each of which is a variable of one attempt.
+pub(crate) const ATTEMPT_PREFIX: &str = "attempt/";
+
 /// Identifies one attempt to write a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct AttemptId {
@@ -27,7 +30,7 @@ impl AttemptId {
     }
 
     pub(crate) fn format_array_prefix(self) -> String {
-        format!("attempt/{:016x}/", self.serial)
+        format!("{ATTEMPT_PREFIX}{:016x}/", self.serial)
     }
 
     /// Returns the dkey of the attempt's attributes and strings.

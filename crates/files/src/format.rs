@@ -31,6 +31,7 @@ pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 pub const SHARD_COUNT: u8 = 16;
 pub(crate) const PRESENCE_AKEY: &[u8] = b"\0p";
 pub(crate) const CHANGE_AKEY: &[u8] = b"\0c";
+pub(crate) const TIME_AKEY_PREFIX: &[u8] = b"\0t";
 pub(crate) const MARKER_AKEYS: [&[u8]; 3] = [b"\0m0", b"\0m1", b"\0m2"];
 /// Below every name, and above every other akey.
 pub(crate) const NAME_LOWER_BOUND: &[u8] = b"\0\xff";
@@ -182,7 +183,7 @@ impl Node {
     }
 
     pub(crate) fn build_time_key(self) -> Key {
-        self.record_shard.build_key(&[b"\0t", &self.id.to_le_bytes()[..]].concat())
+        self.record_shard.build_key(&[TIME_AKEY_PREFIX, &self.id.to_le_bytes()[..]].concat())
     }
 }
 

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use epochstore_client::{Epoch, Versioned};
 
 use crate::format::{
-    Key, ModificationTime, Node, Record, StoredTime, Timestamp, decode_dated_record, decode_value, encode_value,
+    CHANGE_AKEY, Key, ModificationTime, Node, Record, StoredTime, TIME_AKEY_PREFIX, Timestamp, decode_dated_record,
+    decode_value, encode_value,
 };
 use crate::transaction::Transaction;
 use crate::{FileSystem, Result};
@@ -180,6 +181,19 @@ fn find_last_change(
     Ok((last_put, last_epoch))
 }
 
+/// Returns the bytes that give a copy of the file tree's value at `akey` the same time, although it has another epoch.
+pub fn embed_value_time(akey: &[u8], stored: Versioned<Bytes>) -> Result<Bytes> {
+    if akey != CHANGE_AKEY && !akey.starts_with(TIME_AKEY_PREFIX) {
+        return Ok(stored.value);
+    }
+    Ok(match decode_time(&stored)? {
+        (PutTime { is_dated: true, .. }, _) => stored.value,
+        (PutTime { timestamp, .. }, explicit_time) => {
+            encode_value(&StoredTime::Timestamped { put_time: timestamp.put_time, explicit_time }).into()
+        }
+    })
+}
+
 /// Returns the timestamp of the put, and the time that it has set.
 fn decode_time(stored: &Versioned<Bytes>) -> Result<(PutTime, ModificationTime)> {
     let convert_undated = |put_time| PutTime { timestamp: Timestamp::from_epoch(put_time), is_dated: false };
@@ -251,6 +265,16 @@ mod tests {
         let find_time = |seconds| find_modification_time(&[build_dated_value(20, 21), build_dated_value(10, seconds)]);
         let times = [20, 22, 23, 3630, 3631].map(|seconds| find_time(seconds).unwrap());
         assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
+    }
+
+    #[test]
+    fn copy_of_a_format_4_value_keeps_its_time() {
+        let [epoch, copy_epoch] = [30, 90].map(Duration::from_secs).map(Epoch::from_unix_time);
+        for value in [encode_value(&()), encode_value(&ModificationTime::None), encode_value(&Some(UNIX_EPOCH))] {
+            let stored = Versioned { epoch, value: Bytes::from(value) };
+            let copy = Versioned { epoch: copy_epoch, value: embed_value_time(CHANGE_AKEY, stored.clone()).unwrap() };
+            assert_eq!(find_modification_time(&[Some(copy)]), find_modification_time(&[Some(stored)]));
+        }
     }
 
     #[test]

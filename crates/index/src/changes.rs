@@ -65,7 +65,10 @@ impl Container {
         if base.min(LAST_EPOCH) > epoch {
             return Err(Error::InvalidArgument(format!("base epoch {base} is above the query's epoch {epoch}")));
         }
-        self.check_readable(base)?;
+        // The empty state needs no retained version.
+        if base != Epoch::ZERO {
+            self.check_readable(base)?;
+        }
         let start = match cursor {
             Some(bytes) => decode(bytes)?,
             None => Cursor::Row(ChunkKey { object: ObjectId(0), chunk: 0, dimension_count: 0 }, 0),

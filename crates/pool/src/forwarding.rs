@@ -34,7 +34,9 @@ pub(crate) async fn execute_request(
 ) -> Result<PoolReply> {
     // A name of any length would otherwise be stored in the log of every voter.
     match &request {
-        PoolRequest::CreateContainer { name, .. } => validate_name("container", name)?,
+        PoolRequest::CreateContainer { name, .. } | PoolRequest::RenameContainer(_, name) => {
+            validate_name("container", name)?
+        }
         PoolRequest::RegisterCredential { label, .. } => validate_label(label)?,
         PoolRequest::RecordSnapshot { name, .. }
         | PoolRequest::RenewSnapshot { name, .. }

@@ -98,6 +98,8 @@ pub struct Snapshot {
     pub expiry_time: Option<Duration>,
     /// The median of the servers' wall clocks at its creation, since 1970. `None` before disk format 6.
     pub creation_time_seconds: Option<u64>,
+    /// Whether an administrator named it, so that no container's credential can delete it. False before disk format 6.
+    pub is_protected: bool,
 }
 
 /// The epochs of a container that must stay readable.

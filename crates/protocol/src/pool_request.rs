@@ -337,6 +337,8 @@ pub enum PoolRequest {
     BeginMaintenance(Vec<ServerId>, Duration),
     /// Ends the servers' maintenance window. Answered by `Done`, also if there is none.
     EndMaintenance(Vec<ServerId>),
+    /// Gives a container a name that is not longer. Answered by `Done`, also if it has that name already.
+    RenameContainer(ContainerId, String),
 }
 
 /// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.

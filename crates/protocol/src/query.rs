@@ -56,7 +56,7 @@ pub enum Query {
     /// Lists what differs between `base` and the query's epoch, in ascending object order, by comparing metadata.
     /// Answered by [`QueryResult::Changes`].
     Changes {
-        /// An epoch at or below the query's.
+        /// A readable epoch at or below the query's. With [`Epoch::ZERO`], the query lists all contents.
         base: Epoch,
         /// The `cursor` of the previous result.
         cursor: Option<Bytes>,

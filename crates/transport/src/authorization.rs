@@ -136,6 +136,7 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::DrawClientIndexes(_) => ("drawing a client index", Right::Connect),
         PoolRequest::DrawTicket => ("drawing a ticket", Right::Connect),
         PoolRequest::ListContainers => ("listing containers", Right::Administer),
+        PoolRequest::RenameContainer(..) => ("renaming a container", Right::Administer),
         PoolRequest::DeleteContainer(_) => ("deleting a container", Right::Administer),
         PoolRequest::BeginSnapshot { container, .. } => ("beginning a snapshot", Right::Read(container)),
         PoolRequest::RecordSnapshot { container, lifetime: Some(lifetime), .. }

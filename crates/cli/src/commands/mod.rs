@@ -1,6 +1,7 @@
 //! One module per command group. Each defines its arguments and `run_command`.
 
 pub mod array;
+pub mod backup;
 pub mod check;
 pub mod checkpoint;
 mod checkpoint_diff;

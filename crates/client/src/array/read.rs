@@ -287,7 +287,12 @@ impl Array {
         Ok((written, written_bytes))
     }
 
-    async fn fetch_all(&self, view: &mut View<'_>, mut reads: Vec<StripeRead>, sink: &mut impl Sink) -> Result<()> {
+    pub(super) async fn fetch_all(
+        &self,
+        view: &mut View<'_>,
+        mut reads: Vec<StripeRead>,
+        sink: &mut impl Sink,
+    ) -> Result<()> {
         loop {
             let mut is_delivered = vec![false; reads.len()];
             let (failed_index, error) = match self.fetch_until_failure(&reads, &mut is_delivered, sink).await {
@@ -340,9 +345,9 @@ fn count_bytes<'a>(pieces: impl Iterator<Item = &'a ChunkPiece>) -> u64 {
     pieces.map(|piece| piece.region.bounds.get_byte_count()).sum()
 }
 
-struct BufferSink<'a> {
-    buffer: &'a mut [u8],
-    fill: &'a [u8],
+pub(super) struct BufferSink<'a> {
+    pub(super) buffer: &'a mut [u8],
+    pub(super) fill: &'a [u8],
 }
 
 impl Sink for BufferSink<'_> {

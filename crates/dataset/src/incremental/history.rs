@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochstore_client::{Container, Error, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::attempt_record::{AttemptStatus, load_attempt_records, load_status};
 use crate::format::{Manifest, compress_record, decompress_record};
 use crate::lifecycle::UnknownBase;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
-use crate::record::{decode_record, list_array_names, open_run_object};
+use crate::record::{decode_record, encode_record, list_array_names, open_run_object};
 
 /// Holds the [`OmittedRecord`], among the attempt's values in the run's object.
 const OMITTED_AKEY: &[u8] = b"omitted";
@@ -230,6 +231,29 @@ impl OmittedRecord {
         batch.put_value(&object, dkey.as_bytes(), UNKNOWN_SOURCES_AKEY, unknown_sources)?;
         batch.commit().await.map(drop)
     }
+}
+
+/// Returns the attempt's value at `akey` for a run in which `convert_serial` gives the serial numbers of its ancestors.
+pub(crate) fn renumber_ancestors(akey: &[u8], value: Bytes, convert_serial: impl Fn(u64) -> u64) -> Result<Bytes> {
+    let convert_attempt = |attempt: &mut AttemptId| attempt.serial = convert_serial(attempt.serial);
+    Ok(match akey {
+        OMITTED_AKEY => {
+            let mut record: OmittedRecord = decompress_record(&value)?;
+            record.history.sources.values_mut().for_each(|source| convert_attempt(&mut source.attempt));
+            compress_record(&record).into()
+        }
+        UNKNOWN_SOURCES_AKEY => {
+            let sources: UnknownSources = decompress_record(&value)?;
+            let predecessor_serials = sources.predecessor_serials.iter().copied().map(&convert_serial).collect();
+            compress_record(&UnknownSources { predecessor_serials, ..sources }).into()
+        }
+        LEGACY_OMITTED_AKEY => {
+            let mut sources: BTreeMap<String, AttemptId> = decode_record(&value)?;
+            sources.values_mut().for_each(convert_attempt);
+            encode_record(&sources).into()
+        }
+        _ => value,
+    })
 }
 
 /// Returns whether one of the predecessors of `attempt`, which have `serials`, may have committed and been deleted.

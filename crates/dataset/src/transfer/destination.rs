@@ -6,6 +6,7 @@ use epochstore_client::{Array, Error, Object, Result};
 use epochstore_protocol::decode;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
+use super::RestoredIds;
 use super::arrays::store_boxes;
 use super::contents::{ArrayName, AttemptValues, Description, RecordKey, StreamName};
 use crate::attempt::ImportAttempt;
@@ -13,6 +14,7 @@ use crate::format::{
     MANIFEST_AKEY, ManifestHead, ManifestStream, WRITER_DKEY_PREFIX, WriterState, get_stored_item, open_attempt_object,
 };
 use crate::incremental::create_recorded_array;
+use crate::incremental::history::renumber_ancestors;
 use crate::names::INCREMENTAL_PREFIX;
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::write::write_streams;
@@ -26,11 +28,16 @@ pub(super) struct Destination {
     values_dkey: String,
     has_manifest: bool,
     arrays: Vec<Array>,
+    restored_ids: Option<RestoredIds>,
 }
 
 impl Destination {
     /// Creates the arrays, unless another part has.
-    pub(super) async fn open(attempt: &ImportAttempt, description: &Description) -> Result<Self> {
+    pub(super) async fn open(
+        attempt: &ImportAttempt,
+        description: &Description,
+        restored_ids: Option<RestoredIds>,
+    ) -> Result<Self> {
         let (container, attempt) = (attempt.open_data_container(), attempt.get_id());
         let (object, has_manifest) = (open_attempt_object(&container, attempt), description.has_manifest);
         let mut creations = Vec::new();
@@ -46,7 +53,7 @@ impl Destination {
         let concurrent_count = if has_manifest { CONCURRENT_CREATION_COUNT } else { 1 };
         let arrays = stream::iter(creations).buffered(concurrent_count).try_collect().await?;
         let (run_object, values_dkey) = (open_run_object(&container), attempt.format_values_dkey());
-        Ok(Self { object, run_object, values_dkey, has_manifest, arrays })
+        Ok(Self { object, run_object, values_dkey, has_manifest, arrays, restored_ids })
     }
 
     pub(super) async fn store_record(&self, record: Record) -> Result<()> {
@@ -107,7 +114,10 @@ impl Destination {
     async fn store_values(&self, values: AttemptValues) -> Result<()> {
         for values in values {
             let mut batch = self.run_object.get_container().begin_batch();
-            for (akey, value) in values {
+            for (akey, mut value) in values {
+                if let Some(ids) = &self.restored_ids {
+                    value = renumber_ancestors(&akey, value, |serial| ids.convert_serial(serial))?;
+                }
                 batch.put_value(&self.run_object, self.values_dkey.as_bytes(), &akey, value)?;
             }
             batch.commit().await?;

@@ -7,10 +7,12 @@
 //! | `manifest` | the source's streams and manifest, with a placement that suits any pool |
 //! | `arrays` | the written boxes of arrays |
 //! | `destination` | stores records in an import's attempt |
+//! | `backup` | the checkpoints in the backup of a whole container |
 //!
 //! An export writes the source's records to files, an import gives those to the destination, and a copy skips the files.
 
 mod arrays;
+mod backup;
 mod contents;
 mod destination;
 mod manifest;
@@ -22,6 +24,7 @@ use std::sync::Arc;
 use epochstore_archive::{Archive, ArchiveId, Part, Pipeline, Progress, RecordStream};
 use epochstore_client::{Container, Error, Result};
 
+pub use self::backup::{RestoredIds, check_archive};
 use self::contents::{ARCHIVE_KIND, Description, RecordKey};
 use self::destination::Destination;
 use self::source::Source;
@@ -61,7 +64,7 @@ impl Default for TransferOptions {
 
 impl TransferOptions {
     /// Transfers `files`, whose sizes `count_bytes` returns.
-    async fn transfer_files<F: Future<Output = epochstore_protocol::Result<()>>>(
+    pub async fn transfer_files<F: Future<Output = epochstore_protocol::Result<()>>>(
         &self,
         files: Vec<u32>,
         count_bytes: impl Fn(u32) -> u64,
@@ -83,13 +86,7 @@ impl Run {
     ) -> Result<TransferOutcome> {
         self.use_source(selector, options.part, async |source| {
             let archive = Archive::create(directory, source.build_header()).await?;
-            let export = async {
-                let write_file = |file, pipeline: &_| archive.write_file(file, source.plan.load_file(file, pipeline));
-                let files = archive.prepare_part(options.part).await?;
-                options.transfer_files(files, |file| source.plan.count_file_bytes(file), write_file).await?;
-                Ok(source.build_outcome(archive.complete().await?))
-            };
-            source.retain_until_complete(archive.get_instance_id(), export).await
+            source.retain_until_complete(archive.get_instance_id(), source.write_part(&archive, options)).await
         })
         .await
     }
@@ -103,7 +100,7 @@ impl Run {
         // A takeover must not precede a refusal that needs no reading.
         archive.check_files(options.part.select_files(header.file_count).collect()).await?;
         let import = Import::begin(self.get_container(), (header.id, header.file_count), &description, options).await?;
-        import.run_part(|file| archive.get_file_bytes(file), |file, pipeline| archive.read_file(file, pipeline)).await
+        import.read_archive(&archive).await
     }
 
     /// Like [`Self::export_checkpoint`] and then [`Self::import_checkpoint`] of `destination`, without an archive.
@@ -188,6 +185,8 @@ struct Import<'a> {
     file_count: u32,
     description: &'a Description,
     options: &'a TransferOptions,
+    /// Present in the restore of a backup.
+    restored_ids: Option<RestoredIds>,
 }
 
 impl<'a> Import<'a> {
@@ -200,7 +199,12 @@ impl<'a> Import<'a> {
         let &Description { step, begin_time, is_pinned, .. } = description;
         let (may_take_over, has_parts) = (options.may_take_over, options.part != Part::WHOLE);
         let request = ImportRequest { archive, file_count, step, begin_time, is_pinned, may_take_over, has_parts };
-        Ok(Self { attempt: Box::pin(ImportAttempt::join(container, request)).await?, file_count, description, options })
+        let attempt = Box::pin(ImportAttempt::join(container, request)).await?;
+        Ok(Self { attempt, file_count, description, options, restored_ids: None })
+    }
+
+    async fn read_archive(&self, archive: &Archive) -> Result<TransferOutcome> {
+        self.run_part(|file| archive.get_file_bytes(file), |file, pipeline| archive.read_file(file, pipeline)).await
     }
 
     async fn run_part(
@@ -234,7 +238,8 @@ impl<'a> Import<'a> {
         if files.is_empty() {
             return Ok(());
         }
-        let destination = &Arc::new(Destination::open(&self.attempt, self.description).await?);
+        let destination =
+            &Arc::new(Destination::open(&self.attempt, self.description, self.restored_ids.clone()).await?);
         let store_file = |file, pipeline: &_| {
             let records = open_file(file, pipeline);
             async move {

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_archive::{ArchiveHeader, ArchiveId, Loads, Plan, PlanItem};
+use epochstore_archive::{Archive, ArchiveHeader, ArchiveId, Loads, Plan, PlanItem};
 use epochstore_client::{Array, Error, KeyRange, Object, ReadPosition, Result};
 use epochstore_protocol::{LeaseKey, encode};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use super::TransferOutcome;
 use super::arrays::plan_array;
 use super::contents::{ARCHIVE_KIND, ArrayName, AttemptValues, Description, RecordKey};
 use super::manifest::plan_streams;
+use super::{TransferOptions, TransferOutcome};
 use crate::attempt_record::{INTACT_AKEY, load_begin_time};
 use crate::format::{MANIFEST_AKEY, ManifestHead, compute_digest, open_attempt_object};
 use crate::incremental::history::list_owned_arrays;
@@ -125,6 +125,14 @@ impl Source {
     pub(super) fn build_outcome(&self, missing_file_count: u32) -> TransferOutcome {
         let (Description { step, source_id: id, .. }, file_count) = (&self.description, self.plan.get_file_count());
         TransferOutcome { step: *step, id: *id, file_count, missing_file_count }
+    }
+
+    /// Writes the files of one part that `archive` lacks.
+    pub(super) async fn write_part(&self, archive: &Archive, options: &TransferOptions) -> Result<TransferOutcome> {
+        let write_file = |file, pipeline: &_| archive.write_file(file, self.plan.load_file(file, pipeline));
+        let files = archive.prepare_part(options.part).await?;
+        options.transfer_files(files, |file| self.plan.count_file_bytes(file), write_file).await?;
+        Ok(self.build_outcome(archive.complete().await?))
     }
 
     /// Runs one part of the transfer `instance_id`. All its parts share a lease, which the one that completes it releases.

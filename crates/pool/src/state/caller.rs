@@ -26,6 +26,11 @@ impl Caller {
         }
     }
 
+    pub(super) fn is_administrator(self, catalog: &Catalog) -> bool {
+        let record = catalog.credentials.get(&self.credential);
+        self == Self::SERVER || record.is_some_and(|record| record.claims.role == Role::Administrator)
+    }
+
     /// Repeats the check of the server that received the request, whose catalog can be older than `catalog`.
     pub fn verify_not_revoked(self, catalog: &Catalog) -> Result<()> {
         let mut credentials = self.issuer.into_iter().chain([self.credential]).filter(|_| self != Self::SERVER);

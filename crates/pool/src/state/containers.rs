@@ -98,6 +98,21 @@ impl ContainerTable {
         Ok(())
     }
 
+    /// The new name must not be longer, so it needs no capacity in the catalog.
+    pub fn rename_container(&mut self, container: ContainerId, name: &str) -> Result<()> {
+        validate_name("container", name)?;
+        let record = self.clone_record(container)?;
+        match self.catalog.find_record(name) {
+            Some(other) if other.id == container => {}
+            Some(_) => return Err(Error::AlreadyExists(format!("container {name:?}"))),
+            None if name.len() > record.name.len() => {
+                return Err(Error::InvalidArgument(format!("the name {name:?} is longer than {:?}", record.name)));
+            }
+            None => drop(self.catalog.put_record(ContainerRecord { name: name.into(), ..record })),
+        }
+        Ok(())
+    }
+
     pub fn set_compression(&mut self, container: ContainerId, compression: Compression) -> Result<()> {
         let mut record = self.clone_record(container)?;
         if std::mem::replace(&mut record.options.compression, compression) != compression {

@@ -406,6 +406,7 @@ impl PoolState {
                 };
                 return self.containers.create_container(name, *options, admission).map(PoolReply::Container);
             }
+            PoolRequest::RenameContainer(container, name) => self.containers.rename_container(*container, name)?,
             PoolRequest::OpenContainer(name) => return self.get_versioned_catalog().open_container(name),
             PoolRequest::GetContainer(container) => return self.get_versioned_catalog().get_container(*container),
             PoolRequest::ListContainers => return Ok(self.get_versioned_catalog().list_containers()),

@@ -35,7 +35,10 @@ impl PoolState {
                 "snapshot name {name:?} is reserved for checkpoints and their readers; choose another name"
             )));
         }
-        self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot)
+        // The log entries of earlier disk formats have no time, and a later entry may delete their snapshots.
+        let is_protected =
+            self.containers.request_time_seconds.is_some() && caller.is_administrator(self.get_catalog());
+        self.add_snapshot(Owner { caller, lease_secret: None }, container, Snapshot { is_protected, ..snapshot })
     }
 
     /// It is idempotent without a retry token.
@@ -220,11 +223,18 @@ impl PoolState {
         name: &str,
         is_expiring_only: bool,
     ) -> Result<()> {
-        self.containers.get_snapshot(container, name)?;
+        let is_protected = self.containers.get_snapshot(container, name)?.is_protected;
         if let Some(caller) = caller.filter(|caller| caller.is_read_only)
             && self.get_owner(container, name) != Some(&Owner { caller, lease_secret: None })
         {
             return Err(make_ownership_error(caller, "delete", name));
+        }
+        if let Some(caller) = caller.filter(|caller| is_protected && !caller.is_administrator(self.get_catalog())) {
+            return Err(Error::PermissionDenied(format!(
+                "credential {} cannot delete snapshot {}, which an administrator has created",
+                caller.credential,
+                super::containers::quote_name(name)
+            )));
         }
         self.containers.delete_snapshot(container, name, is_expiring_only)
     }

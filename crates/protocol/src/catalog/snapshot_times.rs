@@ -1,4 +1,4 @@
-//! The encoding of a [`Snapshot`], which gained its creation time in disk format 6.
+//! The encoding of a [`Snapshot`], which gained its creation time and its protection in disk format 6.
 
 use std::time::Duration;
 
@@ -16,11 +16,13 @@ enum SnapshotTimes {
     Permanent,
     Expiring(Duration),
     Dated { creation_time_seconds: u64, expiry_time: Option<Duration> },
+    Protected { creation_time_seconds: Option<u64>, expiry_time: Option<Duration> },
 }
 
 impl From<Snapshot> for EncodedSnapshot {
-    fn from(Snapshot { name, epoch, expiry_time, creation_time_seconds }: Snapshot) -> Self {
+    fn from(Snapshot { name, epoch, expiry_time, creation_time_seconds, is_protected }: Snapshot) -> Self {
         let times = match creation_time_seconds {
+            _ if is_protected => SnapshotTimes::Protected { creation_time_seconds, expiry_time },
             Some(creation_time_seconds) => SnapshotTimes::Dated { creation_time_seconds, expiry_time },
             None => expiry_time.map_or(SnapshotTimes::Permanent, SnapshotTimes::Expiring),
         };
@@ -30,19 +32,21 @@ impl From<Snapshot> for EncodedSnapshot {
 
 impl From<EncodedSnapshot> for Snapshot {
     fn from(EncodedSnapshot(name, epoch, times): EncodedSnapshot) -> Self {
+        let is_protected = matches!(times, SnapshotTimes::Protected { .. });
         let (creation_time_seconds, expiry_time) = match times {
             SnapshotTimes::Permanent => (None, None),
             SnapshotTimes::Expiring(expiry_time) => (None, Some(expiry_time)),
             SnapshotTimes::Dated { creation_time_seconds, expiry_time } => (Some(creation_time_seconds), expiry_time),
+            SnapshotTimes::Protected { creation_time_seconds, expiry_time } => (creation_time_seconds, expiry_time),
         };
-        Self { name, epoch, expiry_time, creation_time_seconds }
+        Self { name, epoch, expiry_time, creation_time_seconds, is_protected }
     }
 }
 
 impl Snapshot {
     /// Returns a snapshot without a creation time, which the pool service adds when it records one.
     pub fn new(name: String, epoch: Epoch, expiry_time: Option<Duration>) -> Self {
-        Self { name, epoch, expiry_time, creation_time_seconds: None }
+        Self { name, epoch, expiry_time, creation_time_seconds: None, is_protected: false }
     }
 
     /// Returns when it was created, since 1970. Before disk format 6, that is the pool time of its epoch.
@@ -66,6 +70,8 @@ mod tests {
             assert_eq!(encode(&snapshot), bytes);
             let dated = Snapshot { creation_time_seconds: Some(7), ..snapshot };
             assert_eq!(decode::<Snapshot>(&encode(&dated)).unwrap(), dated);
+            let protected = Snapshot { is_protected: true, ..dated };
+            assert_eq!(decode::<Snapshot>(&encode(&protected)).unwrap(), protected);
         }
     }
 }

@@ -70,6 +70,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, PoolRequest::Reintegrate(vec![])),
         (Administrator, PoolRequest::GetServiceStatus),
         (Administrator, PoolRequest::CreateContainer { token, name: name(), options: <_>::default() }),
+        (Administrator, PoolRequest::RenameContainer(container, "new".into())),
         (Administrator, PoolRequest::SetCompression { container, compression: <_>::default() }),
         (Administrator, PoolRequest::ListContainers),
         (Administrator, PoolRequest::DeleteContainer(container)),

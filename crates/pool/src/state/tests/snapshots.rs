@@ -252,3 +252,33 @@ fn recovery_from_a_servers_catalog_keeps_credentials_and_owners() {
         execute_as(&mut survivor, READER, make_deletion(6, "analysis")).unwrap();
     }
 }
+
+#[test]
+fn only_an_administrator_deletes_a_snapshot_that_an_administrator_has_named() {
+    let mut state = create_pool(5);
+    let [administrator, other_administrator, writer] =
+        [(11, Role::Administrator), (12, Role::Administrator), (13, Role::ReadWrite(CONTAINER))].map(|(id, role)| {
+            let claims = Claims { pool: state.pool, id: CredentialId(id), role, expiry_unix_seconds: None };
+            let registration = PoolRequest::RegisterCredential { claims, issuer: None, label: String::new() };
+            execute_as(&mut state, Caller::SERVER, registration).unwrap();
+            Caller::new(&claims, None)
+        });
+    let make_snapshot = |token, name: &str, lifetime| PoolRequest::RecordSnapshot {
+        token,
+        container: CONTAINER,
+        name: name.into(),
+        epoch: EPOCH,
+        lifetime,
+    };
+    for (token, lifetime) in [(10, None), (20, Some(SECOND))] {
+        state.execute_dated_request((NOW, 1), administrator, &make_snapshot(token, "daily", lifetime)).unwrap();
+        let refusal = execute_as(&mut state, writer, make_deletion(token + 1, "daily"));
+        assert!(matches!(refusal, Err(Error::PermissionDenied(_))), "{refusal:?}");
+        execute_as(&mut state, other_administrator, make_deletion(token + 2, "daily")).unwrap();
+    }
+    state.execute_dated_request((NOW, 1), writer, &make_snapshot(30, "own", None)).unwrap();
+    execute_as(&mut state, writer, make_deletion(31, "own")).unwrap();
+    // A log of disk format 5 replays with its original results.
+    execute_as(&mut state, administrator, make_snapshot(40, "undated", None)).unwrap();
+    execute_as(&mut state, writer, make_deletion(41, "undated")).unwrap();
+}

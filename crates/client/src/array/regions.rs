@@ -1,0 +1,156 @@
+//! Reads boxes of array objects as their groups store them, without the arrays' names or definitions.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, ObjectId};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::lookup::StripeRead;
+use super::pieces::{ChunkPiece, Layout};
+use super::read::BufferSink;
+use super::{Array, ArrayDefinition, Segment};
+use crate::directory::ArrayRecord;
+use crate::support::{add_context, run_requests};
+use crate::view::{View, retry_read};
+use crate::{Container, ReadPosition, Result, Versioned};
+
+/// Smaller parts are copied, so that they do not keep larger receive buffers allocated.
+const SHARED_PART_BYTES_MIN: u64 = 64 << 10;
+
+/// The contents of a box in one chunk. Its encoding is part of the format of backups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionContents {
+    /// The array's object.
+    pub object: ObjectId,
+    /// The index of the chunk.
+    pub chunk: u64,
+    /// The box, unless all of it is written.
+    pub punched: Option<ChunkBox>,
+    /// Its disjoint written parts, in the order of their dense bytes in the payload.
+    pub written: Vec<ChunkBox>,
+}
+
+/// A box with the locations of its written parts.
+pub(crate) struct LocatedRegion {
+    object: ObjectId,
+    region: ChunkRegion,
+    /// Each has one part.
+    reads: Vec<StripeRead>,
+}
+
+impl LocatedRegion {
+    pub(crate) fn count_written_bytes(&self) -> u64 {
+        self.reads.iter().map(|read| read.parts[0].piece.region.bounds.get_byte_count()).sum()
+    }
+}
+
+impl Container {
+    /// Looks up boxes, in which those of one object are consecutive.
+    pub(crate) async fn locate_regions(
+        &self,
+        regions: &[(ObjectId, ChunkRegion)],
+        epoch: Epoch,
+    ) -> Result<Vec<LocatedRegion>> {
+        let objects = regions.chunk_by(|left, right| left.0 == right.0);
+        let lookups = objects.map(|regions| self.locate_object_regions(regions, epoch)).collect();
+        Ok(run_requests(lookups).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the contents of `regions`, and their payload.
+    pub(crate) async fn fetch_regions(
+        &self,
+        regions: Vec<LocatedRegion>,
+        epoch: Epoch,
+    ) -> Result<(Vec<RegionContents>, Vec<Bytes>)> {
+        let (mut contents, mut fetches, mut regions) = (Vec::new(), Vec::new(), regions.into_iter().peekable());
+        while let Some(object) = regions.peek().map(|located| located.object) {
+            let (mut reads_by_stripe, mut byte_count) = (HashMap::<_, StripeRead>::default(), 0);
+            while let Some(located) = regions.next_if(|located| located.object == object) {
+                let is_written = located.count_written_bytes() == located.region.bounds.get_byte_count();
+                let mut written = Vec::new();
+                for mut read in located.reads {
+                    let piece = &mut read.parts[0].piece;
+                    piece.layout = Layout::new_dense(byte_count, &piece.region.bounds);
+                    byte_count += piece.region.bounds.get_byte_count();
+                    written.push(piece.region.bounds.clone());
+                    match reads_by_stripe.entry(read.location.id) {
+                        Entry::Occupied(mut entry) => entry.get_mut().parts.append(&mut read.parts),
+                        Entry::Vacant(entry) => drop(entry.insert(read)),
+                    }
+                }
+                let ChunkRegion { chunk, bounds } = located.region;
+                contents.push(RegionContents { object, chunk, punched: (!is_written).then_some(bounds), written });
+            }
+            if byte_count > 0 {
+                fetches.push(self.fetch_object_parts(
+                    object,
+                    reads_by_stripe.into_values().collect(),
+                    byte_count,
+                    epoch,
+                ));
+            }
+        }
+        Ok((contents, run_requests(fetches).await?.concat()))
+    }
+
+    /// Lookups and fetches of pieces use neither the name nor the definition.
+    fn attach_object(&self, object: ObjectId, epoch: Epoch) -> Array {
+        let record = Arc::new(ArrayRecord { object, definition: ArrayDefinition::new_byte_array() });
+        Array::new(self, "", Versioned { epoch, value: record }, epoch)
+    }
+
+    async fn locate_object_regions(
+        &self,
+        regions: &[(ObjectId, ChunkRegion)],
+        epoch: Epoch,
+    ) -> Result<Vec<LocatedRegion>> {
+        let (mut located, mut pieces, mut offsets, mut end_offset) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        for (object, region) in regions.iter().cloned() {
+            region.bounds.validate()?;
+            pieces.push(ChunkPiece { layout: Layout::new_dense(end_offset, &region.bounds), region: region.clone() });
+            offsets.push(end_offset);
+            end_offset += region.bounds.get_byte_count();
+            located.push(LocatedRegion { object, region, reads: Vec::new() });
+        }
+        let array = self.attach_object(regions[0].0, epoch);
+        let mut view = View::open(self, &ReadPosition::Epoch(epoch), epoch).await?;
+        for read in retry_read!(view, array.look_up_pieces(&mut view, pieces.clone()).await)?.value {
+            let StripeRead { group, location, parts, prefetches } = read;
+            for part in parts {
+                let index = offsets.partition_point(|&offset| offset <= part.piece.layout.offset) - 1;
+                let (location, prefetches) = (location.clone(), prefetches.clone());
+                located[index].reads.push(StripeRead { group, location, parts: vec![part], prefetches });
+            }
+        }
+        Ok(located)
+    }
+
+    async fn fetch_object_parts(
+        &self,
+        object: ObjectId,
+        reads: Vec<StripeRead>,
+        byte_count: u64,
+        epoch: Epoch,
+    ) -> Result<Vec<Bytes>> {
+        let array = self.attach_object(object, epoch);
+        let mut view = View::open(self, &ReadPosition::Epoch(epoch), epoch).await?;
+        let describe_error = |error| add_context(error, &format!("the array or file with object id {object}"));
+        let is_shareable = reads.iter().flat_map(|read| &read.parts).all(|part| {
+            let bounds = &part.piece.region.bounds;
+            bounds.get_byte_count() >= SHARED_PART_BYTES_MIN && part.source.is_contiguous(bounds)
+        });
+        if is_shareable {
+            let mut segments = Vec::<Segment>::new();
+            array.fetch_all(&mut view, reads, &mut segments).await.map_err(describe_error)?;
+            segments.sort_unstable_by_key(|segment| segment.offset);
+            return Ok(segments.into_iter().map(|segment| segment.bytes).collect());
+        }
+        let mut buffer = vec![0; byte_count as usize];
+        let mut sink = BufferSink { buffer: &mut buffer, fill: &[0] };
+        array.fetch_all(&mut view, reads, &mut sink).await.map_err(describe_error)?;
+        Ok(vec![buffer.into()])
+    }
+}

@@ -1,0 +1,113 @@
+//! Applies deltas to a container that nothing else uses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{ChunkRegion, Epoch, GroupId, Mutation, ObjectId, ValueKey};
+use epochstore_session::WriteOperation;
+use futures::future::try_join_all;
+use tokio::sync::Semaphore;
+
+use crate::array::RegionContents;
+use crate::directory::{ArrayRecord, DIRECTORY_OBJECT};
+use crate::values::{build_put_operation, validate_key};
+use crate::{Container, Error, OwnedArray, Result};
+
+/// Upper bound of the concurrent commits. A batch of small entries needs one in most groups.
+const COMMIT_COUNT_MAX: usize = 512;
+/// Exists while [`DeltaWriter::finish_state`] runs.
+const SNAPSHOT_NAME: &str = "restore";
+const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// Applies the batches of deltas. One delta must be complete before the next begins.
+#[derive(Clone)]
+pub struct DeltaWriter {
+    container: Container,
+    commit_permits: Arc<Semaphore>,
+}
+
+/// An array's id can confine it to as many groups as its pool had servers. Its copy uses all groups.
+fn convert_array_object(object: ObjectId) -> ObjectId {
+    OwnedArray::derive_object(object.0)
+}
+
+impl DeltaWriter {
+    /// Its writes carry the fence token of `container`.
+    pub fn new(container: Container) -> Self {
+        Self { container: container.with_idempotent_writes(), commit_permits: Semaphore::new(COMMIT_COUNT_MAX).into() }
+    }
+
+    /// Sets values, and removes those that are `None`.
+    pub async fn write_values(&self, values: Vec<(ValueKey, Option<Bytes>)>) -> Result<()> {
+        let mut operations = BTreeMap::<_, Vec<_>>::new();
+        for (key, value) in values {
+            validate_key(&key.dkey).and(validate_key(&key.akey))?;
+            let group = self.container.locate_dkey(key.object, &key.dkey);
+            operations.entry(group).or_default().push(match value {
+                None => WriteOperation::Metadata { group, mutation: Mutation::PunchValue(key) },
+                Some(value) if key.object == DIRECTORY_OBJECT => {
+                    let name = String::from_utf8_lossy(&key.akey);
+                    let record = ArrayRecord::decode(&name, &value)?;
+                    ArrayRecord { object: convert_array_object(record.object), ..record }.build_put_operation(&name)
+                }
+                Some(value) => build_put_operation(key, value),
+            });
+        }
+        self.commit_in_groups(operations).await
+    }
+
+    /// Gives boxes their contents. `payload` is the concatenation of their written bytes.
+    pub async fn write_regions(&self, regions: Vec<RegionContents>, mut payload: Bytes) -> Result<()> {
+        let mut operations = BTreeMap::<_, Vec<_>>::new();
+        for RegionContents { object, chunk, punched, written } in regions {
+            let object = convert_array_object(object);
+            let group = self.container.locate_chunk(object, chunk);
+            let (operations, mut extents) = (operations.entry(group).or_default(), Vec::new());
+            if let Some(bounds) = punched {
+                let mutation = Mutation::PunchExtents { object, regions: vec![ChunkRegion { chunk, bounds }] };
+                operations.push(WriteOperation::Metadata { group, mutation });
+            }
+            for bounds in written {
+                let byte_count = bounds.get_byte_count();
+                if byte_count > payload.len() as u64 {
+                    return Err(Error::Malformed(format!("a batch has fewer bytes than the boxes of object {object}")));
+                }
+                extents.push((ChunkRegion { chunk, bounds }, payload.split_to(byte_count as usize)));
+            }
+            if !extents.is_empty() {
+                // No array of this container has been destroyed, so no validation is stale.
+                operations.push(WriteOperation::Extents { object, validated_epoch: Epoch::ZERO, extents });
+            }
+        }
+        self.commit_in_groups(operations).await
+    }
+
+    /// Follows the last delta, whose `staged_objects` it frees. It can be repeated.
+    pub async fn finish_state(&self, staged_objects: &[ObjectId]) -> Result<()> {
+        let container = &self.container;
+        let commit_in_all_groups =
+            |mutation| container.commit_operations(container.broadcast_mutation(mutation).collect());
+        for &object in staged_objects {
+            commit_in_all_groups(Mutation::PunchObject(convert_array_object(object))).await?;
+        }
+        match container.delete_snapshot(SNAPSHOT_NAME).await {
+            Ok(()) | Err(Error::NotFound(_)) => {}
+            Err(error) => return Err(error),
+        }
+        // A directory has the time of its value with the highest epoch. Among equal epochs, the stored times decide.
+        let epoch = container.create_expiring_snapshot(SNAPSHOT_NAME, SNAPSHOT_LIFETIME).await?.epoch;
+        let object = Some(container.open_file_tree_object().get_id());
+        commit_in_all_groups(Mutation::Rollback { object, epoch }).await?;
+        container.delete_snapshot(SNAPSHOT_NAME).await
+    }
+
+    async fn commit_in_groups(&self, operations: BTreeMap<GroupId, Vec<WriteOperation>>) -> Result<()> {
+        let commit = async |operations| {
+            let _permit = self.commit_permits.acquire().await;
+            Box::pin(self.container.commit_operations(operations)).await
+        };
+        try_join_all(operations.into_values().map(commit)).await.map(drop)
+    }
+}
