@@ -9,6 +9,7 @@ from pathlib import Path
 
 from bench.ranks.job import add_job_options
 from bench.results import CODING_OVERHEAD, print_result
+from bench.routed.backup import measure_backup_rates
 from bench.routed.domain_faults import FAULTS, measure_domain_fault
 from bench.routed.pool import RoutedPool, add_limit, compute_link_seconds, read_checkpoint, start_pool, write_checkpoint
 from bench.routed.shared_pool import measure_shared_pool
@@ -49,6 +50,7 @@ CASES = {
         measure_transfer_faults,
         "--servers 12 --client-mbit 100 --ranks 2048 --restart-ranks 343 --piece-bytes 32000 --timeout 600",
     ),
+    "backup": (measure_backup_rates, "--servers 20 --server-mbit 400 --client-links 1 --client-mbit 1000"),
 } | {
     f"domain-{fault}": (measure_domain_fault, f"--servers 40 --domains 10 --server-mbit 50 --fault {fault}")
     for fault in FAULTS
@@ -73,7 +75,10 @@ def build_parser() -> argparse.ArgumentParser:
     add("--fault", choices=FAULTS, help=argparse.SUPPRESS)
     add("--flap-seconds", type=float, nargs=2, default=[2, 1], help="domain-flapping: outage and service durations")
     add("--small-jobs", type=int, default=8, help="shared-pool: count of jobs with 8 ranks and 2 MiB each")
-    add("--archive-directory", type=Path, help="transfer: the archive's parent (default: beside the pool)")
+    add("--archive-directory", type=Path, help="transfer, backup: the archive's parent (default: beside the pool)")
+    add("--array-mib", type=int, default=1024, help="backup: the size of the array")
+    add("--files", type=int, default=50_000, help="backup: count of small files")
+    add("--file-bytes", type=int, default=16384, help="backup: the size of each file")
     parser.set_defaults(ranks=256, restart_ranks=216, variables=8, piece_bytes=1_000_000, zero_copy=True, timeout=180)
     return parser
 

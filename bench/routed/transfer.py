@@ -1,6 +1,5 @@
 """Exports and imports of the job's checkpoint: their rates, and their result under faults."""
 
-import itertools
 import os
 import shutil
 import signal
@@ -31,21 +30,28 @@ def write_first_step(pool: RoutedPool) -> Path:
     return Path(pool.options.archive_directory or pool.servers.directory, f"archive-{os.getpid()}")
 
 
-def start_parts(hosts: Sequence[Host], *arguments: object) -> list[Process]:
-    def start_part(index: int, host: Host) -> Process:
-        command = ["epochstore", "checkpoint", *map(str, arguments), "--part", f"{index}/{len(hosts)}"]
-        return subprocess.Popen([*host.command_prefix, *command], stdout=subprocess.DEVNULL)
+def build_parts(hosts: Sequence[Host], *arguments: object) -> list[list[object]]:
+    return [
+        [*host.command_prefix, "epochstore", "checkpoint", *arguments, "--part", f"{index}/{len(hosts)}"]
+        for index, host in enumerate(hosts)
+    ]
 
-    return list(itertools.starmap(start_part, enumerate(hosts)))
+
+def start_commands(commands: Sequence[Sequence[object]]) -> list[Process]:
+    return [subprocess.Popen([*map(str, command)], stdout=subprocess.DEVNULL) for command in commands]
 
 
 def measure_parts(hosts: Sequence[Host], archive: Path, *arguments: object) -> Record:
+    return measure_commands(build_parts(hosts, *arguments), archive)
+
+
+def measure_commands(commands: Sequence[Sequence[object]], archive: Path) -> Record:
     start_time = time.monotonic()
-    processes = start_parts(hosts, *arguments)
+    processes = start_commands(commands)
     _, statuses, usages = zip(*(os.wait4(process.pid, 0) for process in processes), strict=True)
     seconds = time.monotonic() - start_time
-    assert_true(not any(statuses), f"{arguments} ended with the wait statuses {statuses}")
-    gibibytes = sum(path.stat().st_size for path in archive.iterdir()) / GIBIBYTE
+    assert_true(not any(statuses), f"{commands[0]} ended with the wait statuses {statuses}")
+    gibibytes = sum(path.stat().st_size for path in archive.rglob("data-*")) / GIBIBYTE
     return {
         "seconds": seconds,
         "gib": gibibytes,
@@ -90,7 +96,7 @@ def start_killed_parts(pool: RoutedPool, servers: RoutedServers, arguments: Sequ
     def count_link_bytes() -> int:
         return pool.router.count_link_bytes(pool.client_hosts[:1], "sent" if arguments[0] == "import" else "received")
 
-    kill_bytes, processes = count_link_bytes() + KILL_BYTES, start_parts(pool.client_hosts, *arguments)
+    kill_bytes, processes = count_link_bytes() + KILL_BYTES, start_commands(build_parts(pool.client_hosts, *arguments))
     has_started = wait_until(lambda: count_link_bytes() > kill_bytes, pool.options.timeout, poll_seconds=0.01)
     processes[0].kill()
     assert_true(has_started, f"{arguments} did not start")

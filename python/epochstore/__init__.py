@@ -9,6 +9,7 @@ The modules `files`, `netcdf`, `xarray_backend` and `zarr_store` need optional d
 """
 
 from epochstore import _native
+from epochstore.backups import Backup, list_backups, prune_backups, verify_backup
 from epochstore.container import (
     ArrayCreated,
     ArrayDeleted,
@@ -51,6 +52,7 @@ __all__ = [
     "ArrayCreated",
     "ArrayDeleted",
     "AttributeWriter",
+    "Backup",
     "ByteArray",
     "Checkpoint",
     "CheckpointInfo",
@@ -86,6 +88,9 @@ __all__ = [
     "VersionMismatchError",
     "Versioned",
     "connect",
+    "list_backups",
+    "prune_backups",
     "set_thread_count",
     "verify_archive",
+    "verify_backup",
 ]

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from datetime import timedelta
+from pathlib import Path
 from typing import TypeAlias
 
 import numpy as np
@@ -19,6 +20,7 @@ _Definition: TypeAlias = tuple[str, Sequence[int], Sequence[str], bytes | None, 
 _Attribute: TypeAlias = tuple[str | None, str, str | list[str] | tuple[str, Sequence[int], bytes]]
 _Options: TypeAlias = tuple[int, int, bool, bool]
 _Transfer: TypeAlias = tuple[int, int, int, int, int]
+_Backup: TypeAlias = tuple[int, float, int | None, int | None, list[int], int]
 
 VERSION: str
 
@@ -30,6 +32,13 @@ def import_checkpoint(run: Container, directory: str, options: _Options) -> _Tra
 def copy_checkpoint(run: Container, selector: _Selector, destination: Container, options: _Options) -> _Transfer: ...
 def verify_checkpoint(run: Container, selector: _Selector, options: _Options) -> _Transfer: ...
 def verify_archive(directory: str, options: _Options) -> _Transfer: ...
+def create_backup(container: Container, directory: str, is_full: bool, shows_progress: bool) -> _Backup: ...
+def restore_backup(
+    pool: Pool, backup: tuple[str, int | None], name: str, redundancy: str | None, shows_progress: bool
+) -> _Backup: ...
+def verify_backup(backup: tuple[str, int | None], shows_progress: bool) -> _Backup: ...
+def list_backups(directory: str) -> list[_Backup]: ...
+def prune_backups(directory: str, keep_count: int) -> list[Path]: ...
 
 class Decomposition:
     def __new__(cls, shape: Sequence[int], boxes: _Boxes) -> Decomposition: ...

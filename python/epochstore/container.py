@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+import os
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 from epochstore import _native
 from epochstore._arguments import build_position, check_integer, convert_seconds
 from epochstore._process import Handle
+from epochstore.backups import Backup
 from epochstore.errors import InvalidArgumentError
 from epochstore.objects import ByteArray, Object
+from epochstore.transfer import convert_directory
 
 if TYPE_CHECKING:
     from epochstore.pool import Pool
@@ -104,6 +107,13 @@ class Container(Handle[_native.Container]):
         base_epoch = self.get_snapshot(base).epoch if isinstance(base, str) else check_integer("base", base)
         position = target if target is None or isinstance(target, str) else check_integer("target", target)
         return [_DIFFERENCE_CLASSES[kind](*fields) for kind, *fields in self._get_native().diff(base_epoch, position)]
+
+    def create_backup(
+        self, directory: str | os.PathLike[str], *, full: bool = False, show_progress: bool = False
+    ) -> Backup:
+        """Add a backup to `directory`. Unless `full`, it copies only what has changed since the last one there."""
+        path = convert_directory(directory)
+        return Backup(*_native.create_backup(self._get_native(), path, bool(full), bool(show_progress)))
 
     def open_array(
         self, name: str, *, create: bool = False, epoch: int | None = None, snapshot: str | None = None

@@ -7,6 +7,7 @@ import os
 from epochstore import _native
 from epochstore._arguments import check_integer, convert_seconds
 from epochstore._process import ConnectionOptions, Handle, get_process_state
+from epochstore.backups import Backup, select_backup
 from epochstore.errors import InvalidArgumentError
 from epochstore.run import Run
 
@@ -67,6 +68,19 @@ class Pool(Handle[_native.Pool]):
     def delete_container(self, name: str) -> None:
         """Delete a container with all its data, checkpoints and snapshots."""
         self._get_native().delete_container(name)
+
+    def restore_backup(
+        self,
+        directory: str | os.PathLike[str],
+        name: str,
+        *,
+        number: int | None = None,
+        redundancy: str | None = None,
+        show_progress: bool = False,
+    ) -> Backup:
+        """Create the container `name` from a backup, by default the last. After a failure, a repetition resumes."""
+        backup = select_backup(directory, number)
+        return Backup(*_native.restore_backup(self._get_native(), backup, name, redundancy, bool(show_progress)))
 
     def __repr__(self) -> str:
         return f"<epochstore.Pool {self.path!r}>"

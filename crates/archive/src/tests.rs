@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use epochstore_protocol::{Error, Result};
-use futures::FutureExt;
+use futures::{FutureExt, stream};
 
 use crate::part::choose_file_count;
 use crate::pipeline::RecordLoad;
@@ -33,8 +33,12 @@ fn build_load(result: Result<Record>) -> RecordLoad {
 /// Returns the count of missing files.
 async fn write_part(directory: &Path, id: u8, part: Part) -> Result<u32> {
     let (archive, pipeline) = (Archive::create(directory, build_header(id)).await?, Pipeline::new(Arc::default()));
-    let write_file =
-        |file| archive.write_file(file, pipeline.load_records(build_records(file).into_iter().map(Ok).map(build_load)));
+    let write_file = |file| {
+        archive.write_file(
+            file,
+            pipeline.load_records(stream::iter(build_records(file).into_iter().map(Ok).map(build_load).map(Ok))),
+        )
+    };
     pipeline.transfer_files(archive.prepare_part(part).await?, write_file).await?;
     archive.complete().await
 }
@@ -99,7 +103,10 @@ async fn failed_load_leaves_no_file() {
     let directory = tempfile::tempdir().unwrap();
     let archive = Archive::create(directory.path(), build_header(1)).await.unwrap();
     let loads = [Ok(Record { key: Bytes::new(), payload: vec![] }), Err(Error::Aborted)].into_iter().map(build_load);
-    assert_eq!(archive.write_file(0, Pipeline::new(Arc::default()).load_records(loads)).await, Err(Error::Aborted));
+    assert_eq!(
+        archive.write_file(0, Pipeline::new(Arc::default()).load_records(stream::iter(loads.map(Ok)))).await,
+        Err(Error::Aborted)
+    );
     assert_eq!(list_names(directory.path()), ["header"]);
 }
 

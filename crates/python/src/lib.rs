@@ -6,6 +6,7 @@
 #![cfg(feature = "extension")]
 
 mod array;
+mod backup;
 mod blob;
 mod buffer;
 mod container;
@@ -25,6 +26,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         array::NativeArray,
+        backup::{create_backup, list_backups, prune_backups, restore_backup, verify_backup},
         blob::NativeBlobStore,
         container::NativeContainer,
         decomposition::NativeDecomposition,

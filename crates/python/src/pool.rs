@@ -16,6 +16,12 @@ use crate::writer::NativeWriter;
 #[pyclass(frozen, name = "Pool")]
 pub(crate) struct NativePool(ProcessLocal<Pool>);
 
+impl NativePool {
+    pub(crate) fn get_pool(&self) -> &Pool {
+        &self.0
+    }
+}
+
 #[pymethods]
 impl NativePool {
     #[new]

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use epochstore_backup::create_backup;
 use epochstore_client::{
     Array, ArrayDefinition, Bytes, Container, ContainerOptions, Difference, Epoch, Error, KeyRange, Object, ObjectId,
     Pool, ReadPosition, Selection,
@@ -11,8 +12,12 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
+use crate::common::SCRATCH_DIRECTORY;
+use crate::common::backup::restore_container;
+
 const SEED_COUNT: u64 = 12;
 const STEP_COUNT: usize = 120;
+const BACKUP_COUNT: usize = 5;
 const FILL: u8 = 0xa5;
 const KEYS: [&[u8]; 6] = [b"", b"a", b"a\0", b"ab", b"b", b"\xff"];
 
@@ -85,7 +90,7 @@ impl Run {
             history: has_history.then(Vec::new),
             snapshots: BTreeMap::new(),
         };
-        let subjects = list_subjects();
+        let (subjects, backups) = (list_subjects(), tempfile::tempdir_in(SCRATCH_DIRECTORY).unwrap());
         for step in 0..step_count {
             run.step = step;
             let subject = subjects.choose(&mut run.random).unwrap();
@@ -104,7 +109,18 @@ impl Run {
             let other_subject = subjects.choose(&mut run.random).unwrap();
             run.check_array(other_subject, &position, &state).await;
             run.check_values(&position, &state).await;
+            if (step_count - 1 - step).is_multiple_of(step_count / BACKUP_COUNT) {
+                let info =
+                    Box::pin(create_backup(&run.container, backups.path(), false, Default::default())).await.unwrap();
+                assert_eq!(info.base_number.unwrap_or(0), info.number - 1, "seed={seed}");
+            }
         }
+        run.container = restore_container(backups.path(), &pool, &format!("restored-{seed}")).await;
+        run.object = run.container.open_object(run.object.get_id()).unwrap();
+        for subject in &subjects {
+            run.check_array(subject, &ReadPosition::Latest, &run.latest.clone()).await;
+        }
+        run.check_values(&ReadPosition::Latest, &run.latest.clone()).await;
     }
 
     fn describe(&self, position: &ReadPosition) -> String {

@@ -1,5 +1,6 @@
 //! Temporary clusters and seeded data, for every test executable of this crate.
 
+pub mod backup;
 pub mod thresholds;
 pub mod transfer;
 

@@ -1,5 +1,6 @@
 //! Opens pools that releases have stored. A fixture is never written again: a new format version adds another.
 
+mod backup;
 mod format_3;
 mod format_4;
 mod transfer;
@@ -244,6 +245,11 @@ async fn verify_fixture(version: u16) {
     for (name, first_version) in [("storm", 1), ("streamed", 3), ("patched", 4)] {
         if version >= first_version {
             transfer::verify_transfers(pool.open_container(name).await.unwrap()).await;
+        }
+    }
+    for (name, first_version) in [("storm", 1), ("in-images", 3), ("streamed", 3), ("patched", 4)] {
+        if version >= first_version {
+            backup::verify_backup(pool.open_container(name).await.unwrap()).await;
         }
     }
     shell.put_bytes("storm/new", b"still writable");

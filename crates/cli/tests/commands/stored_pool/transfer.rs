@@ -10,8 +10,14 @@ pub async fn verify_transfers(container: Container) {
     let originals = source.list_checkpoints_with_sizes().await.unwrap();
     let destination =
         transfer_checkpoints(&source, &Vec::from_iter(originals.iter().map(|info| info.id))).await.unwrap();
+    assert!(!originals.is_empty());
+    assert_equal_checkpoints(&source, &destination).await;
+}
+
+pub async fn assert_equal_checkpoints(source: &Run, destination: &Run) {
+    let originals = source.list_checkpoints_with_sizes().await.unwrap();
     let copies = destination.list_checkpoints_with_sizes().await.unwrap();
-    assert!(!originals.is_empty() && originals.len() == copies.len(), "{originals:?} became {copies:?}");
+    assert!(originals.len() == copies.len(), "{originals:?} became {copies:?}");
     for (original, copy) in originals.iter().zip(&copies) {
         assert_eq!(
             (original.step, original.is_pinned, original.size_bytes),
