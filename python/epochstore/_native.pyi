@@ -20,7 +20,7 @@ _Definition: TypeAlias = tuple[str, Sequence[int], Sequence[str], bytes | None, 
 _Attribute: TypeAlias = tuple[str | None, str, str | list[str] | tuple[str, Sequence[int], bytes]]
 _Options: TypeAlias = tuple[int, int, bool, bool]
 _Transfer: TypeAlias = tuple[int, int, int, int, int]
-_Backup: TypeAlias = tuple[int, float, int | None, int | None, list[int], int]
+_Backup: TypeAlias = tuple[int, float, int | None, str, int | None, list[int], int]
 
 VERSION: str
 

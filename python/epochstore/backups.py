@@ -21,16 +21,13 @@ class Backup(NamedTuple):
     """When its snapshot was taken, in seconds since 1970."""
     base_number: int | None
     """The backup whose state it changes, or `None` for a full backup."""
+    state: str
+    """`"complete"`, `"incomplete"`, or `"pruned"` if one of its checkpoints is gone."""
     byte_count: int | None
     """Its size without its checkpoints, or `None` while it is incomplete."""
     checkpoint_steps: list[int]
     transferred_bytes: int
     """The approximate count of the bytes that this call has read."""
-
-    @property
-    def is_complete(self) -> bool:
-        """Whether it can be restored."""
-        return self.byte_count is not None
 
 
 def list_backups(directory: str | os.PathLike[str]) -> list[Backup]:

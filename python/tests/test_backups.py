@@ -191,7 +191,8 @@ def test_pruning_keeps_what_the_last_backups_need(run: epochstore.Run, tmp_path:
         run.create_backup(tmp_path, full=step == 3)
     (tmp_path / "notes").write_text("kept")
     assert len(epochstore.prune_backups(tmp_path, 2)) == 2 + 3
-    assert [backup.number for backup in epochstore.list_backups(tmp_path)] == [3, 4, 5]
+    states = [(backup.number, backup.state) for backup in epochstore.list_backups(tmp_path)]
+    assert states == [(3, "pruned"), (4, "complete"), (5, "complete")]
     assert [epochstore.verify_backup(tmp_path, number).checkpoint_steps for number in [4, 5]] == [[4], [5]]
     assert (tmp_path / "notes").exists()
 

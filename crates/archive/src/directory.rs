@@ -11,6 +11,7 @@ use epochstore_protocol::{Error, Result, decode, draw_random_id, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::buffers::BufferPool;
 use crate::file::{
     FileReader, FileSummary, FileWriter, PARTIAL_INFIX, Record, convert_io_error, reject_file, sync_directory,
 };
@@ -81,7 +82,8 @@ fn remove_partial_files(directory: &Path, names: &BTreeSet<String>, is_selected:
 /// Reads a file whose only record has no key.
 fn read_value<T: DeserializeOwned>(path: PathBuf, archive: Option<ArchiveId>, index: u32) -> Result<(ArchiveId, T)> {
     let mut reader = FileReader::open(path.clone(), archive, index)?;
-    let (Some((record, _)), None) = (reader.read_record()?, reader.read_record()?) else {
+    let buffers = BufferPool::default();
+    let (Some((record, _)), None) = (reader.read_record(&buffers)?, reader.read_record(&buffers)?) else {
         return Err(reject_file(&path, "does not have exactly one record"));
     };
     let value = decode(&record.join_payload()).map_err(|error| reject_file(&path, format!("is invalid: {error}")))?;

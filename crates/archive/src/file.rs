@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::ArchiveId;
+use crate::buffers::BufferPool;
 
 const MAGIC: [u8; 8] = *b"EPOCHARC";
 const FORMAT_VERSION: u32 = 1;
@@ -231,7 +232,7 @@ impl FileReader {
     }
 
     /// Returns the next verified record with its length in the file, or `None` if all have been verified.
-    pub(crate) fn read_record(&mut self) -> Result<Option<(Record, u64)>> {
+    pub(crate) fn read_record(&mut self, buffers: &BufferPool) -> Result<Option<(Record, u64)>> {
         let offset = self.verified.length;
         let reject = |path: &Path| reject_file(path, format!("is damaged in the record at offset {offset}"));
         let remaining_bytes = self.summary.length - TRAILER_BYTES as u64 - offset;
@@ -240,14 +241,14 @@ impl FileReader {
         } else if remaining_bytes < RECORD_HEADER_BYTES as u64 {
             return Err(reject(&self.path));
         }
-        let header = self.read_bytes(RECORD_HEADER_BYTES)?;
+        let header = self.read_bytes(RECORD_HEADER_BYTES, buffers)?;
         let (lengths, checksum) = header.split_at(8);
         let [key_bytes, payload_bytes] = [0, 1].map(|index| u32::from_le_bytes(lengths.as_chunks().0[index]) as usize);
         let record_bytes = (RECORD_HEADER_BYTES + key_bytes + payload_bytes) as u64;
         if key_bytes + payload_bytes > RECORD_BYTES_MAX || record_bytes > remaining_bytes {
             return Err(reject(&self.path));
         }
-        let mut key = self.read_bytes(key_bytes + payload_bytes)?;
+        let mut key = self.read_bytes(key_bytes + payload_bytes, buffers)?;
         let actual_checksum = compute_checksum(self.verified.checksum, [lengths, &key]);
         if checksum != actual_checksum.to_le_bytes() {
             return Err(reject(&self.path));
@@ -257,8 +258,8 @@ impl FileReader {
         Ok(Some((Record { key, payload }, record_bytes)))
     }
 
-    fn read_bytes(&mut self, byte_count: usize) -> Result<Bytes> {
-        let mut buffer = Vec::<u8>::with_capacity(byte_count);
+    fn read_bytes(&mut self, byte_count: usize, buffers: &BufferPool) -> Result<Bytes> {
+        let mut buffer = buffers.take_buffer(byte_count);
         while buffer.len() < byte_count {
             let (address, length) = (buffer.spare_capacity_mut().as_mut_ptr(), byte_count - buffer.len());
             // SAFETY: the spare capacity has at least `length` bytes. `Read` would need them initialized.
@@ -272,6 +273,6 @@ impl FileReader {
                 },
             }
         }
-        Ok(buffer.into())
+        Ok(buffers.share_buffer(buffer))
     }
 }

@@ -12,8 +12,10 @@
 //! | `part` | the count of files, and their division among processes |
 //! | `plan` | the division of records among files |
 //! | `pipeline` | moves records concurrently, within a memory bound |
+//! | `buffers` | reuses the memory of records that were read |
 //! | `progress` | the transferred bytes and the remaining time |
 
+mod buffers;
 mod directory;
 mod file;
 mod part;

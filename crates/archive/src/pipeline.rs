@@ -8,6 +8,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinError, JoinHandle, JoinSet};
 
+use crate::buffers::BufferPool;
 use crate::file::FileReader;
 use crate::{Progress, Record};
 
@@ -24,6 +25,7 @@ const BATCH_BYTES: usize = 4 << 20;
 #[derive(Clone)]
 pub struct Pipeline {
     budget: Arc<Semaphore>,
+    buffers: BufferPool,
     progress: Arc<Progress>,
 }
 
@@ -86,7 +88,7 @@ impl Receipt {
 impl Pipeline {
     /// Returns a pipeline that counts its finished records in `progress`.
     pub fn new(progress: Arc<Progress>) -> Self {
-        Self { budget: Arc::new(Semaphore::new(BUFFER_BYTES)), progress }
+        Self { budget: Arc::new(Semaphore::new(BUFFER_BYTES)), buffers: BufferPool::default(), progress }
     }
 
     /// Runs `transfer_file` for each of `files`, for a few at once, and stops at the first failure.
@@ -118,8 +120,10 @@ impl Pipeline {
         let producer = tokio::spawn(async move {
             let mut reader = run_blocking(open).await?;
             loop {
+                let buffers = pipeline.buffers.clone();
                 let batch;
-                (reader, batch) = run_blocking(move || read_batch(&mut reader).map(|batch| (reader, batch))).await?;
+                (reader, batch) =
+                    run_blocking(move || read_batch(&mut reader, &buffers).map(|batch| (reader, batch))).await?;
                 if batch.is_empty() {
                     return Ok(());
                 }
@@ -139,10 +143,10 @@ impl Pipeline {
     }
 }
 
-fn read_batch(reader: &mut FileReader) -> Result<Vec<(Record, u64)>> {
+fn read_batch(reader: &mut FileReader, buffers: &BufferPool) -> Result<Vec<(Record, u64)>> {
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
     while batch_bytes < BATCH_BYTES
-        && let Some((record, byte_count)) = reader.read_record()?
+        && let Some((record, byte_count)) = reader.read_record(buffers)?
     {
         batch_bytes += (byte_count as usize).max(RECORD_BYTES_MIN);
         batch.push((record, byte_count));

@@ -23,4 +23,4 @@ mod snapshots;
 pub use create::create_backup;
 pub use epochstore_archive::Progress;
 pub use restore::{RestoreOptions, restore_backup};
-pub use set::{BackupInfo, BackupSet};
+pub use set::{BackupInfo, BackupSet, BackupState};

@@ -81,6 +81,7 @@ async fn open_destination(
 ) -> Result<Container> {
     let (prefix, source_options) = (format!("{name}{STAGING_INFIX}"), backup.description.options);
     let staging_name = format!("{prefix}{:.8}", backup.get_id().to_string());
+    let mut staging = None;
     for record in pool.list_containers().await? {
         if record.name == name {
             let container = Container::from_record(pool, &record);
@@ -92,7 +93,10 @@ async fn open_destination(
                     if stage.is_some() { ", which has been restored from this backup" } else { "" }
                 ))),
             };
-        } else if record.name.starts_with(&prefix) && record.name != staging_name {
+        } else if record.name == staging_name {
+            // An earlier process may rename it before a lookup by name.
+            staging = Some(Container::from_record(pool, &record));
+        } else if record.name.starts_with(&prefix) {
             return Err(Error::AlreadyExists(format!(
                 "container {:?} is an unfinished restore of another backup; select that with --number, or delete the container",
                 record.name
@@ -100,7 +104,10 @@ async fn open_destination(
         }
     }
     let options = ContainerOptions { redundancy: redundancy.unwrap_or(source_options.redundancy), ..source_options };
-    let container = pool.open_or_create_container(&staging_name, options).await?;
+    let container = match staging {
+        Some(container) => container,
+        None => pool.open_or_create_container(&staging_name, options).await?,
+    };
     match container.get_options().redundancy {
         actual if redundancy.is_none_or(|requested| requested == actual) => Ok(container),
         actual => Err(Error::AlreadyExists(format!(

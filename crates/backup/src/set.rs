@@ -35,10 +35,34 @@ pub struct BackupInfo {
     pub time: Duration,
     /// The backup whose state it changes. `None` for a full backup.
     pub base_number: Option<u32>,
+    /// Whether it can be restored.
+    pub state: BackupState,
     /// The size of its data files, without those of its checkpoints. `None` while it is incomplete.
     pub byte_count: Option<u64>,
     /// The steps of its checkpoints, in the order in which they began.
     pub checkpoint_steps: Vec<i64>,
+}
+
+/// What the names in a set show of a backup. Only [`BackupSet::verify_backup`] finds damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupState {
+    /// It has no manifest.
+    Incomplete,
+    /// It can be restored.
+    Complete,
+    /// A later backup may need it as a base, but one of its checkpoints is gone.
+    Pruned,
+}
+
+impl BackupState {
+    /// Returns the name in lower case.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Incomplete => "incomplete",
+            Self::Complete => "complete",
+            Self::Pruned => "pruned",
+        }
+    }
 }
 
 pub(crate) struct Backup {
@@ -63,6 +87,7 @@ impl Backup {
             number,
             time,
             base_number: base.map(|base| base.number),
+            state: if self.is_complete { BackupState::Complete } else { BackupState::Incomplete },
             byte_count: self.is_complete.then(|| self.archive.count_data_bytes()),
             checkpoint_steps: checkpoints.iter().map(|checkpoint| checkpoint.id.step).collect(),
         }
@@ -79,7 +104,7 @@ impl BackupSet {
     pub(crate) async fn create(directory: &Path, container: &Container) -> Result<Self> {
         let (pool, id) = (container.get_pool().get_id(), container.get_id());
         let header = ArchiveHeader {
-            id: ArchiveId((u128::from(pool.0) << 64 | u128::from(id.0)).to_be_bytes()),
+            id: ArchiveId((pool.0 ^ u128::from(id.0)).to_be_bytes()),
             file_count: 0,
             kind: SET_KIND.to_owned(),
             title: format!("the backups of container {} with id {id} in pool {pool}", container.get_name()),
@@ -92,7 +117,14 @@ impl BackupSet {
     pub async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
         let mut infos = Vec::new();
         for number in self.list_numbers()? {
-            infos.extend(self.find_backup(number).await?.as_ref().map(Backup::build_info));
+            let Some(backup) = self.find_backup(number).await? else { continue };
+            let (mut info, mut checkpoints) = (backup.build_info(), backup.description.checkpoints.iter());
+            if backup.is_complete
+                && !checkpoints.all(|checkpoint| is_complete(self.locate_checkpoint(checkpoint.id.serial)))
+            {
+                info.state = BackupState::Pruned;
+            }
+            infos.push(info);
         }
         Ok(infos)
     }
@@ -229,10 +261,9 @@ impl BackupSet {
             let suffix = number.map_or(String::new(), |number| format!(" with number {number}"));
             return Err(Error::NotFound(format!("{directory:?} has no backup{suffix}")));
         };
-        let is_complete = |number| self.locate_backup(number).and_then(|path| Ok(Archive::has_manifest(&path)?));
-        if !is_complete(number)? {
+        if !Archive::has_manifest(&self.locate_backup(number)?)? {
             // A lost manifest must not select an older state unnoticed.
-            let previous = numbers.range(..number).rfind(|&&other| is_complete(other) == Ok(true));
+            let previous = numbers.range(..number).rfind(|&&other| is_complete(self.locate_backup(other)));
             return Err(Error::NotFound(format!(
                 "backup {:?} is incomplete, because it has no manifest; repeat `backup create`{}",
                 self.locate_backup(number)?,
@@ -267,6 +298,10 @@ impl BackupSet {
 
 pub(crate) fn build_transfer_options(progress: Arc<Progress>) -> TransferOptions {
     TransferOptions { progress, ..TransferOptions::default() }
+}
+
+fn is_complete(archive_directory: Result<PathBuf>) -> bool {
+    archive_directory.is_ok_and(|path| Archive::has_manifest(&path) == Ok(true))
 }
 
 fn format_backup_name(number: u32) -> String {

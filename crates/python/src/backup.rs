@@ -13,11 +13,11 @@ use crate::pool::NativePool;
 use crate::runtime::block_on;
 
 /// The fields of a [`BackupInfo`], with its time in seconds, and the transferred bytes.
-type BackupTuple = (u32, f64, Option<u32>, Option<u64>, Vec<i64>, u64);
+type BackupTuple = (u32, f64, Option<u32>, &'static str, Option<u64>, Vec<i64>, u64);
 
 fn export_info(info: BackupInfo, transferred_bytes: u64) -> BackupTuple {
-    let BackupInfo { number, time, base_number, byte_count, checkpoint_steps } = info;
-    (number, time.as_secs_f64(), base_number, byte_count, checkpoint_steps, transferred_bytes)
+    let BackupInfo { number, time, base_number, state, byte_count, checkpoint_steps } = info;
+    (number, time.as_secs_f64(), base_number, state.get_name(), byte_count, checkpoint_steps, transferred_bytes)
 }
 
 fn run_transfer<F: Future<Output = Result<BackupInfo>> + Send>(

@@ -107,7 +107,7 @@ fn format_row(info: BackupInfo) -> [String; 6] {
     [
         info.number.to_string(),
         format_unix_time(info.time),
-        if info.byte_count.is_some() { "complete" } else { "incomplete" }.to_owned(),
+        info.state.get_name().to_owned(),
         info.base_number.map_or("none".to_owned(), |base| base.to_string()),
         info.byte_count.map_or("-".to_owned(), format_bytes),
         info.checkpoint_steps.len().to_string(),

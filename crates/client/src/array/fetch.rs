@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{Span, StridedSpan, StripeLocation, StripeScope, Threshold, define_threshold};
-use epochstore_session::Session;
+use epochstore_session::{Session, StripeGather};
 use epochstore_stripe::BLOCK_BYTES;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -114,6 +114,24 @@ impl StripeRead {
     }
 }
 
+/// Fetches short `reads` with one request per holder. It ignores their prefetches.
+pub(super) async fn gather_reads(container: &Container, reads: &[&StripeRead]) -> Vec<Result<Fetched>> {
+    let ranges = Vec::from_iter(reads.iter().map(|read| plan_ranges(&read.parts)));
+    let spans = Vec::from_iter(ranges.iter().map(|ranges| convert_to_spans(ranges)));
+    let gathers = reads.iter().zip(&spans).map(|(read, spans)| StripeGather {
+        group: read.group,
+        location: &read.location,
+        spans,
+    });
+    let gathers = Vec::from_iter(gathers);
+    let results = container.get_session().gather_stripes(container.get_id(), &gathers).await;
+    ranges.iter().zip(results).map(|(ranges, buffers)| Fetched::new(ranges, buffers?)).collect()
+}
+
+fn convert_to_spans(ranges: &[Span]) -> Vec<StridedSpan> {
+    ranges.iter().map(|range| StridedSpan::new_contiguous(range.start.into(), range.length.into())).collect()
+}
+
 /// Returns ascending, disjoint ranges of the payload that cover `parts`.
 fn plan_ranges(parts: &[StoredPiece]) -> Vec<Span> {
     let mut runs = Vec::new();
@@ -155,9 +173,7 @@ impl Fetched {
         if ranges.iter().map(|range| range.length).sum::<u32>() > location.shape.payload_bytes / 2 {
             return Self::new(ranges, session.read_stripe(scope, location, ranges).await?.into_iter().flatten());
         }
-        let spans = Vec::from_iter(
-            ranges.iter().map(|range| StridedSpan::new_contiguous(range.start.into(), range.length.into())),
-        );
+        let spans = convert_to_spans(ranges);
         Self::new(ranges, session.gather_stripe(scope, location, &spans).await?)
     }
 

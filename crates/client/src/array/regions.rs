@@ -8,6 +8,7 @@ use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, ObjectId};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::fetch::{Sink, gather_reads};
 use super::lookup::StripeRead;
 use super::pieces::{ChunkPiece, Layout};
 use super::read::BufferSink;
@@ -17,7 +18,7 @@ use crate::support::{add_context, run_requests};
 use crate::view::{View, retry_read};
 use crate::{Container, ReadPosition, Result, Versioned};
 
-/// Smaller parts are copied, so that they do not keep larger receive buffers allocated.
+/// Parts below this mean size share their requests, and are copied so that they keep no larger buffer allocated.
 const SHARED_PART_BYTES_MIN: u64 = 64 << 10;
 
 /// The contents of a box in one chunk. Its encoding is part of the format of backups.
@@ -40,6 +41,8 @@ pub(crate) struct LocatedRegion {
     /// Each has one part.
     reads: Vec<StripeRead>,
 }
+
+type ObjectReads = (ObjectId, Vec<StripeRead>);
 
 impl LocatedRegion {
     pub(crate) fn count_written_bytes(&self) -> u64 {
@@ -65,35 +68,34 @@ impl Container {
         regions: Vec<LocatedRegion>,
         epoch: Epoch,
     ) -> Result<(Vec<RegionContents>, Vec<Bytes>)> {
-        let (mut contents, mut fetches, mut regions) = (Vec::new(), Vec::new(), regions.into_iter().peekable());
-        while let Some(object) = regions.peek().map(|located| located.object) {
-            let (mut reads_by_stripe, mut byte_count) = (HashMap::<_, StripeRead>::default(), 0);
-            while let Some(located) = regions.next_if(|located| located.object == object) {
-                let is_written = located.count_written_bytes() == located.region.bounds.get_byte_count();
-                let mut written = Vec::new();
-                for mut read in located.reads {
-                    let piece = &mut read.parts[0].piece;
-                    piece.layout = Layout::new_dense(byte_count, &piece.region.bounds);
-                    byte_count += piece.region.bounds.get_byte_count();
-                    written.push(piece.region.bounds.clone());
-                    match reads_by_stripe.entry(read.location.id) {
-                        Entry::Occupied(mut entry) => entry.get_mut().parts.append(&mut read.parts),
-                        Entry::Vacant(entry) => drop(entry.insert(read)),
-                    }
+        let (contents, mut objects, byte_count) = plan_payload(regions);
+        let parts = || objects.iter().flat_map(|(_, reads)| reads).flat_map(|read| &read.parts);
+        let is_shareable = parts().all(|part| part.source.is_contiguous(&part.piece.region.bounds))
+            && byte_count >= SHARED_PART_BYTES_MIN * parts().count() as u64;
+        if is_shareable {
+            let mut segments = self.fetch_segments(objects, epoch).await?;
+            segments.sort_unstable_by_key(|segment| segment.offset);
+            return Ok((contents, segments.into_iter().map(|segment| segment.bytes).collect()));
+        }
+        let mut buffer = vec![0; byte_count as usize];
+        let mut sink = BufferSink { buffer: &mut buffer, fill: &[0] };
+        let is_stored = |read: &StripeRead| read.prefetches.is_empty();
+        let stored_reads = Vec::from_iter(objects.iter().flat_map(|(_, reads)| reads).filter(|read| is_stored(read)));
+        let mut results = gather_reads(self, &stored_reads).await.into_iter();
+        for (object, reads) in &mut objects {
+            // Inline stripes remain, and so do failed ones, which rebuild or aggregation may have moved.
+            reads.retain(|read| match is_stored(read).then(|| results.next()).flatten() {
+                Some(Ok(fetched)) => {
+                    fetched.deliver_parts(&read.parts, &mut sink);
+                    false
                 }
-                let ChunkRegion { chunk, bounds } = located.region;
-                contents.push(RegionContents { object, chunk, punched: (!is_written).then_some(bounds), written });
-            }
-            if byte_count > 0 {
-                fetches.push(self.fetch_object_parts(
-                    object,
-                    reads_by_stripe.into_values().collect(),
-                    byte_count,
-                    epoch,
-                ));
+                _ => true,
+            });
+            if !reads.is_empty() {
+                Box::pin(self.fetch_object(*object, std::mem::take(reads), epoch, &mut sink)).await?;
             }
         }
-        Ok((contents, run_requests(fetches).await?.concat()))
+        Ok((contents, vec![buffer.into()]))
     }
 
     /// Lookups and fetches of pieces use neither the name nor the definition.
@@ -128,29 +130,52 @@ impl Container {
         Ok(located)
     }
 
-    async fn fetch_object_parts(
+    async fn fetch_segments(&self, objects: Vec<ObjectReads>, epoch: Epoch) -> Result<Vec<Segment>> {
+        let fetch = |(object, reads)| async move {
+            let mut segments = Vec::<Segment>::new();
+            self.fetch_object(object, reads, epoch, &mut segments).await.map(|()| segments)
+        };
+        Ok(run_requests(objects.into_iter().map(fetch).collect()).await?.into_iter().flatten().collect())
+    }
+
+    async fn fetch_object(
         &self,
         object: ObjectId,
         reads: Vec<StripeRead>,
-        byte_count: u64,
         epoch: Epoch,
-    ) -> Result<Vec<Bytes>> {
-        let array = self.attach_object(object, epoch);
+        sink: &mut impl Sink,
+    ) -> Result<()> {
         let mut view = View::open(self, &ReadPosition::Epoch(epoch), epoch).await?;
-        let describe_error = |error| add_context(error, &format!("the array or file with object id {object}"));
-        let is_shareable = reads.iter().flat_map(|read| &read.parts).all(|part| {
-            let bounds = &part.piece.region.bounds;
-            bounds.get_byte_count() >= SHARED_PART_BYTES_MIN && part.source.is_contiguous(bounds)
-        });
-        if is_shareable {
-            let mut segments = Vec::<Segment>::new();
-            array.fetch_all(&mut view, reads, &mut segments).await.map_err(describe_error)?;
-            segments.sort_unstable_by_key(|segment| segment.offset);
-            return Ok(segments.into_iter().map(|segment| segment.bytes).collect());
-        }
-        let mut buffer = vec![0; byte_count as usize];
-        let mut sink = BufferSink { buffer: &mut buffer, fill: &[0] };
-        array.fetch_all(&mut view, reads, &mut sink).await.map_err(describe_error)?;
-        Ok(vec![buffer.into()])
+        let result = self.attach_object(object, epoch).fetch_all(&mut view, reads, sink).await;
+        result.map_err(|error| add_context(error, &format!("the array or file with object id {object}")))
     }
+}
+
+/// Returns the contents of `regions`, the reads that fill their payload, and its length.
+fn plan_payload(regions: Vec<LocatedRegion>) -> (Vec<RegionContents>, Vec<ObjectReads>, u64) {
+    let (mut contents, mut objects, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    let mut regions = regions.into_iter().peekable();
+    while let Some(object) = regions.peek().map(|located| located.object) {
+        let mut reads_by_stripe = HashMap::<_, StripeRead>::default();
+        while let Some(located) = regions.next_if(|located| located.object == object) {
+            let is_written = located.count_written_bytes() == located.region.bounds.get_byte_count();
+            let mut written = Vec::new();
+            for mut read in located.reads {
+                let piece = &mut read.parts[0].piece;
+                piece.layout = Layout::new_dense(byte_count, &piece.region.bounds);
+                byte_count += piece.region.bounds.get_byte_count();
+                written.push(piece.region.bounds.clone());
+                match reads_by_stripe.entry(read.location.id) {
+                    Entry::Occupied(mut entry) => entry.get_mut().parts.append(&mut read.parts),
+                    Entry::Vacant(entry) => drop(entry.insert(read)),
+                }
+            }
+            let ChunkRegion { chunk, bounds } = located.region;
+            contents.push(RegionContents { object, chunk, punched: (!is_written).then_some(bounds), written });
+        }
+        if !reads_by_stripe.is_empty() {
+            objects.push((object, reads_by_stripe.into_values().collect()));
+        }
+    }
+    (contents, objects, byte_count)
 }

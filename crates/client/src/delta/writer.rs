@@ -18,7 +18,7 @@ use crate::{Container, Error, OwnedArray, Result};
 /// Upper bound of the concurrent commits. A batch of small entries needs one in most groups.
 const COMMIT_COUNT_MAX: usize = 512;
 /// Exists while [`DeltaWriter::finish_state`] runs.
-const SNAPSHOT_NAME: &str = "restore";
+const SNAPSHOT_NAME: &str = "unfinished-restore";
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// Applies the batches of deltas. One delta must be complete before the next begins.
