@@ -64,7 +64,7 @@ def check_behaviour(pool):
     run.roll_back("created")
     assert_true(back_up_container() < 41 * MIB, "the backup after the rollback has unchanged files")
 
-    with start_second_pool(4) as (second_pool, destination):
+    with start_second_pool(5) as (second_pool, destination):
         for number, tree in enumerate(trees, 1):
             destination.pool.restore_backup(directory, f"restored-{number}", number=number, redundancy="3x")
             assert_equal_trees(describe_tree(second_pool, f"restored-{number}"), tree, f"backup {number}")

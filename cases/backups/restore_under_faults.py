@@ -70,7 +70,7 @@ def check_behaviour(pool):
             errors = suspended.communicate()[1]
         assert_equal(sorted(destination.pool.list_containers()), ["restored", "run"], "containers")
         assert_true(restored.open_array("large").read().value == expected.tobytes(), "the array differs")
-        assert_equal(restored.open_object(1).get("step", "last").value, b"3", "the value")
+        assert_equal(restored.open_object(1).get("step", "last").value.value, b"3", "the value")
         assert_equal([entry.step for entry in restored.list_checkpoints()], [*STEPS, 4], "steps")
         assert_only_checkpoints(restored)
         for step in STEPS:

@@ -39,7 +39,7 @@ def verify_backup(
     directory: str | os.PathLike[str], number: int | None = None, *, show_progress: bool = False
 ) -> Backup:
     """Check every byte that the restore of a backup needs, by default of the last, without a pool."""
-    return Backup(*_native.verify_backup(select_backup(directory, number), bool(show_progress)))
+    return Backup(*_native.verify_backup(*select_backup(directory, number), bool(show_progress)))
 
 
 def prune_backups(directory: str | os.PathLike[str], keep: int) -> list[Path]:

@@ -80,7 +80,7 @@ class Pool(Handle[_native.Pool]):
     ) -> Backup:
         """Create the container `name` from a backup, by default the last. After a failure, a repetition resumes."""
         backup = select_backup(directory, number)
-        return Backup(*_native.restore_backup(self._get_native(), backup, name, redundancy, bool(show_progress)))
+        return Backup(*_native.restore_backup(self._get_native(), *backup, name, redundancy, bool(show_progress)))
 
     def __repr__(self) -> str:
         return f"<epochstore.Pool {self.path!r}>"

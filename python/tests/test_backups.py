@@ -109,7 +109,10 @@ def test_a_variable_of_a_deleted_checkpoint_is_not_continued(run: epochstore.Run
         add_to_total(restore_container(run.pool, tmp_path, name), 4, 2)
 
 
-def test_zarr_data_stays_readable_and_writable(run: epochstore.Run, name: str, tmp_path: Path) -> None:
+def test_zarr_data_stays_readable_and_writable(
+    run: epochstore.Run, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("EPOCHSTORE_POOL", run.pool.path)
     values = np.frombuffer(CONTENTS, "u4").reshape(6, -1)
     for store in [ZarrStore(run), f"epochstore://{run.name}/day.zarr"]:
         array = zarr.create_array(store, name="t", data=values, chunks=(1, values.shape[1]))
@@ -127,16 +130,19 @@ def test_a_replacement_that_spans_two_backups_is_whole(
     local_pool: LocalPool, run: epochstore.Run, name: str, tmp_path: Path
 ) -> None:
     run.open_array("log", create=True).write(0, b"old")
-    command = ["epochstore", "--pool", run.pool.path, "put", f"{run.name}/log", "-"]
+    command = [local_pool.binary, "--pool", run.pool.path, "put", f"{run.name}/log", "-"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as process:
-        process.stdin.write(CONTENTS * 30)
+        # A shorter input would be one write.
+        process.stdin.write(CONTENTS * 70)
         process.stdin.flush()
         wait_until(lambda: run.create_backup(tmp_path).byte_count > len(CONTENTS))
     assert process.returncode == 0
     number = run.create_backup(tmp_path).number
-    assert restore_container(run.pool, tmp_path, name).open_array("log").read().value == CONTENTS * 30
-    earlier = restore_container(run.pool, tmp_path, f"{name}-2", number - 1)
+    assert restore_container(run.pool, tmp_path, name).open_array("log").read().value == CONTENTS * 70
+    shutil.rmtree(tmp_path / f"backup-{number:06}")
+    earlier = restore_container(run.pool, tmp_path, f"{name}-2")
     assert (earlier.list_arrays(), earlier.open_array("log").read().value) == (["log"], b"old")
+    shutil.rmtree(tmp_path)
 
 
 def test_a_team_cannot_remove_the_source_of_a_backup(
@@ -239,7 +245,7 @@ def test_a_damaged_file_is_refused_by_name(
     directory = shutil.copytree(backups, tmp_path / "copy")
     path = min(directory.glob(pattern))
     damage(path)
-    for call in [lambda: epochstore.verify_backup(directory), lambda: pool.restore_backup(directory, name)]:
+    for call in [lambda: epochstore.verify_backup(directory), lambda: restore_container(pool, directory, name)]:
         with pytest.raises(epochstore.Error, match=f"{path.parent.name}.*{path.name}"):
             call()
     assert name not in pool.list_containers()

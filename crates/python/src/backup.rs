@@ -50,7 +50,8 @@ pub(crate) fn create_backup(
 pub(crate) fn restore_backup(
     py: Python<'_>,
     pool: &NativePool,
-    (directory, number): (PathBuf, Option<u32>),
+    directory: PathBuf,
+    number: Option<u32>,
     name: &str,
     redundancy: Option<&str>,
     shows_progress: bool,
@@ -64,7 +65,8 @@ pub(crate) fn restore_backup(
 #[pyfunction]
 pub(crate) fn verify_backup(
     py: Python<'_>,
-    (directory, number): (PathBuf, Option<u32>),
+    directory: PathBuf,
+    number: Option<u32>,
     shows_progress: bool,
 ) -> PyResult<BackupTuple> {
     run_transfer(py, shows_progress, async |progress| {

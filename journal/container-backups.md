@@ -1,0 +1,48 @@
+# Backups of containers
+
+## Problem
+
+The only backup was a copy of all data directories of a stopped pool. A copy of running ones left 51 of 80 groups unserved, and the restore needed the same
+servers. A snapshot was no substitute, because the container's own credential could delete it.
+
+## Decisions
+
+The alternatives were reasoned about, not built, unless they have figures.
+
+**A backup copies objects, not names.** A walk of arrays and paths would need a second description of the file tree, a rename would copy the file again, and each
+later layer would need its own code. Boxes and values under their object ids cover arrays, files and both Zarr stores alike. `Query::Changes` already lists them: it only
+had to accept the base 0, so the planned query that lists objects was not needed.
+
+These are the places where stored data depends on its pool:
+
+| what | treatment |
+|---|---|
+| The dkey and checksum of a checkpoint's unit depend on the container and the count of groups. | Checkpoints are [archives](checkpoint-archives.md), and the delta omits a run's keys. |
+| A checkpoint names the ancestors that have its omitted incremental variables by id, and an import gets a new id. | The restore renumbers them. A deleted ancestor gets a number between the restored ones, so it stays deleted. |
+| An array's id can confine it to one group per server of its pool. | The restore clears that tag, in the boxes and in the array's name. |
+| A directory has the time of the value with the highest epoch among 17, which are in different groups. | The restore ends with a rollback of the tree to itself, after which the stored times decide. One commit across 16 groups per directory would do the same. |
+| File times of disk format 4 are their values' epochs. | The backup stores the epoch in the value. |
+| A replacement's data precedes its name, so the next delta has only the name. | A backup has the data without the staging name, for which the servers would reclaim it during a long restore. |
+| Extent checksums cover the container, and validations and fences are epochs. | None is stored. |
+
+**Files divide groups by hashes.** Aggregation changes the listed pieces between two runs, so a plan cannot be derived again as a checkpoint's is, and a stored one would take about
+200 MB per million files. A file is instead a range of groups, or a hash slice of one. The header has that division, and memory is a page of changes per file. The price is a
+pass that counts the bytes, and one listing of a group per 4 GiB of it.
+
+**A record describes the state.** A box is punched and written in one commit, so records apply in any order and can be repeated. Backups apply in order, so a suspended restore
+would corrupt a later one's result. Each process raises the write fence.
+
+**A restore renames its container.** A marker inside the container would have to be checked by every reader. The rename is one new request of the pool service. It needs an administrator,
+so a team restores a single checkpoint with `checkpoint import` instead.
+
+**A repeat completes the old backup, and then adds one.** Otherwise a nightly job would succeed with the state of the night before. For the same reason a restore refuses to skip
+an incomplete last backup, which may only have lost its manifest.
+
+**Checkpoints are held before the snapshot.** In the other order, a run that keeps one checkpoint can replace it in between, and the backup would have none. They are held by snapshots
+and not by leases, which a team can delete.
+
+**Every snapshot that an administrator names is protected**, not only a backup's. A flag on the command would leave the default unsafe. The rule needs no new request: only the log entries of
+disk format 6 carry a wall time, so older ones replay with their original results.
+
+**No parts.** A late part could not tell the backup that it should join from the next one, and a restore's steps depend on each other. Checkpoints, which are the bulk, can be exported into the
+directory by parts.
