@@ -25,6 +25,7 @@ current ones.
 - [scale-model](scale-model.md): a benchmark with the main job's proportions, host links and real fields.
 - [stream-format](stream-format.md): the block index of compressed streams, tiles against rows, and the choice of effort.
 - [checkpoint-archives](checkpoint-archives.md): exports and imports of stored streams, by parts that need no coordinator.
+- [container-backups](container-backups.md): incremental backups of objects and values, and what in them depends on the pool.
 - [fused-encoding](fused-encoding.md): checksums and parities in one pass.
 - [block-codec](block-codec.md): predictors and bit packing that match entropy coders, and the compression settings.
 - [checkpoint-fixed-costs](checkpoint-fixed-costs.md): defines, schemas, tickets and round trips that do not depend on a checkpoint's bytes.

@@ -47,8 +47,3 @@ One run of `bench/run routed transfer`, with the dev profile on a busy host: 0.9
 
 On unlimited loopback, three exports and imports of 2 GiB ran at 1.9 to 3.1 GiB/s and took 1.5 to 1.7 CPU s per GiB, over two thirds of it in the kernel.
 That misses the goal of 1 CPU s. No disk or release build has been measured.
-
-## Not built
-
-A backup of a whole container. The file layer knows nothing of checkpoints for that purpose. It also needs a listing of all objects, a snapshot that a
-container's credential cannot delete, and a restore that gives a file tree's values one epoch, on which its times depend.
