@@ -8,6 +8,7 @@ use bytes::Bytes;
 use epochstore_protocol::{Change, Epoch, GroupId, Mutation, ObjectId, Query, QueryResult, ValueKey, decode, encode};
 use epochstore_session::WriteOperation;
 
+use crate::delta::RESTORE_OBJECT;
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
 use crate::object::RESERVED_OBJECT_MIN;
 use crate::run_settings::{
@@ -197,7 +198,7 @@ async fn compute_differences(view: &mut View<'_>, base: Epoch, base_arrays: &[Ar
     }
     for change in list_changes(view, base).await? {
         match change {
-            Change::Value(key) if [DIRECTORY_OBJECT, ROLLBACK_OBJECT].contains(&key.object) => {}
+            Change::Value(key) if [DIRECTORY_OBJECT, ROLLBACK_OBJECT, RESTORE_OBJECT].contains(&key.object) => {}
             Change::Value(key) => differences.push(Difference::Value(key)),
             Change::Region(object, _) if staged_objects.contains(&object) => {}
             Change::Region(object, region) => {

@@ -14,7 +14,7 @@ use crate::object::RESERVED_OBJECT_MIN;
 use crate::{Container, Object};
 
 /// Part of the stored format.
-const RESTORE_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 3);
+pub(crate) const RESTORE_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 3);
 
 impl Container {
     /// Returns the reserved object in which the restore of a backup records its progress. No delta includes it.

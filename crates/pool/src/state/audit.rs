@@ -80,6 +80,7 @@ impl PoolState {
                 (action, None, Some(join_items(lost_servers)))
             }
             PoolRequest::CreateContainer { name, .. } => ("create_container", Some(name.clone()), None),
+            PoolRequest::RenameContainer(container, name) => ("rename_container", get_name(container), Some(name.clone())),
             PoolRequest::DeleteContainer(container) => ("delete_container", get_name(container), None),
             PoolRequest::SetCompression { container, compression } => {
                 ("set_compression", get_name(container), Some(compression.to_string()))
