@@ -21,7 +21,7 @@ host took processor time during the first run of the first three rows.
 | the same, with two fragments per announcement, grant and target | 13.6, 13.2, 14.0 | 0.87 to 0.90 |
 | the bare loop: 256 KiB; 512 KiB | 9.0, 18.9, 17.7; 26.8, 24.7, 22.4 | 0.81 to 0.89; 0.41 to 0.51 |
 
-On two cores of a loaded Xeon, 512 KiB took 0.33 to 0.40 CPU s/GB against 0.48 to 0.51.
+The final code, with link-time optimization, took 14.8, 14.6 and 13.8 GB/s, against 13.8, 13.6 and 12.1 with 256 KiB. The last pair was disturbed. On two cores of a loaded Xeon, 512 KiB took 0.33 to 0.40 CPU s/GB against 0.48 to 0.51.
 
 - **Several fragments per grant** save little processor time and lose rate, presumably because a connection reads them one after another.
 - **Two units in one stripe** would need no other unit length, and could follow the backlog. But the [packed index](index-size.md) holds only values that consist of whole stripes.
@@ -52,6 +52,9 @@ The last row shows no gain. The others reach under half of their links' rate, in
 
 The first trial intermittently read live data as zeros. Readers of a raw stream took the indexes of freed logical units for those of stored ones, which are
 equal only while all units have one length. `long_units.rs` reproduces that in every run, and also checks the removed bytes and a transfer through an archive.
+
+`server_ingest --read` then fell from 11 to under 4 GB/s, with idle servers, while whole restarts kept their time. Each of its 8,000 connections had
+a buffer pool of its own, which a rank does not have, and which releases its pages after a second without use.
 
 ## What is left
 

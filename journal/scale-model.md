@@ -37,6 +37,22 @@ the slowest hosts' and the tail's.
 
 Nothing was changed for these. The fields took 5.9 s and then 4.5 s, with 2 s and 0.6 s for the start; their busiest host's link needs 3.3 s and 2.8 s.
 
+**A first checkpoint of the fields** took 6.0 to 6.4 s in three runs, and the second 4.7 to 4.9 s. They do not write the same data: the steps alternate between the storm at 75 and at
+60 minutes. The first and a third store 0.32 to 0.34 device bytes per byte, and the second 0.29 to 0.30, which explains about 0.5 s. The first also takes 8 CPU s more in the ranks and
+6 more in the servers, or 0.45 s of the 32 cores. With one core per rank that would be 5 ms, so nothing was changed.
+
+**The emulation limits the links.** One queue of the `ifb` device passes all packets. With links of 1 Gbit/s on 12 hosts, a checkpoint moved only 0.75 GB/s, and the model needs 0.5.
+A device with 32 queues was tried in three alternating runs, of which the host disturbed the last pair. It is not kept, because the fields took far longer than in the earlier runs above. The fields did
+not run with one queue in this series, so that may have had another cause.
+
+| seconds | one queue | 32 queues |
+|---|---|---|
+| incompressible bytes | 15.5, 15.1, 13.8 | 12.9, 12.8, 19.0 |
+| 6.6 GB on links of 1 Gbit/s | 9.9, 9.9, 10.3 | 9.0, 9.2, 9.6 |
+| the fields, first checkpoint | | 8.9, 7.5, 10.5 |
+
+`client-links`, which has a namespace per host, reached 94% and 95% of its links in the same series, and 93% in its restart (one run).
+
 **The read path and the placement table.** Three alternating runs on an idle host, in seconds, of all changes between these commits together.
 
 | | 82d138b5 | 58770c1d |
