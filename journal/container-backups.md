@@ -46,3 +46,22 @@ disk format 6 carry a wall time, so older ones replay with their original result
 
 **No parts.** A late part could not tell the backup that it should join from the next one, and a restore's steps depend on each other. Checkpoints, which are the bulk, can be exported into the
 directory by parts.
+
+## Measurements
+
+[The manual](../docs/operations/backups.md#rates) has the rates on a limited link. These are three runs with an array of 1 GiB, a release build, 8 servers on loopback, and 4 cores of a busy host:
+
+| | seconds | `dd` with direct I/O | CPU s per GiB |
+|---|---|---|---|
+| backup to ext4 | 1.16, 1.01, 1.04 | 1.36, 0.99, 0.95 | 0.99 to 1.13 |
+| restore from ext4 | 1.01, 0.79, 0.93 | 0.71, 0.58, 0.69 | 0.86 to 0.95 |
+
+So the restore reaches only 70 to 74% of this disk, while the servers share its cores. The goal of 1 CPU s per GiB is missed on a limited link, and by far for small files.
+A backup's profile has three copies of 10% each (from the socket, from the receive buffer and into the page cache), two checksums with 14% together, and the page cache's allocation.
+Direct I/O would save that allocation, and was not tried.
+
+Small files first took 7.4 CPU s per GiB of 16 KiB files with the dev profile, mostly in the allocator, with one fetch each. Their reads now share one request per holder. That change was not
+timed by itself. Each file still needs a lookup of its own, because `Query::Extents` names one object.
+
+Page faults of fresh record buffers were about a fifth of a restore's profile, so the archive's reader reuses them. In three alternating runs of a checkpoint of 1 GiB, an import took
+1.03 to 1.14 CPU s before and 0.94 to 1.10 after, which is within the noise. An export took 1.04 to 1.29. The earlier 1.5 to 1.7 were those of the dev profile.

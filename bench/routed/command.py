@@ -77,7 +77,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--small-jobs", type=int, default=8, help="shared-pool: count of jobs with 8 ranks and 2 MiB each")
     add("--archive-directory", type=Path, help="transfer, backup: the archive's parent (default: beside the pool)")
     add("--array-mib", type=int, default=1024, help="backup: the size of the array")
-    add("--files", type=int, default=50_000, help="backup: count of small files")
+    add("--files", type=int, default=20_000, help="backup: count of small files")
     add("--file-bytes", type=int, default=16384, help="backup: the size of each file")
     parser.set_defaults(ranks=256, restart_ranks=216, variables=8, piece_bytes=1_000_000, zero_copy=True, timeout=180)
     return parser
