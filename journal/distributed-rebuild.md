@@ -72,7 +72,18 @@ avoids it for 50 ms. Critical orders count only each other.
 | **with refusals** | 3.8, 3.8, 4.0 | 68, 68, 66% | 1.28, 1.29, 1.28 | 1.29, 1.30, 1.34 |
 
 The aim of 80% is missed. The busiest sender, which placement determines, now bounds the share at about 77%, and the first 0.2 s are a wait for a load sample.
-Each stripe can omit only one of 17 sources. Choosing that one by its count of shared groups was not tried.
+Each stripe can omit only one of 17 sources. A plan for that choice gained nothing, and was not kept. Every executor derived it from the placement before the loss: each 32nd
+of a group's stripes in turn omitted the source with the most remaining load. The same command, in alternating runs on four cores of a loaded host:
+
+| omitted source | share of all links' limit | busiest sender / mean | busiest receiver / mean |
+|---|---|---|---|
+| the one with the most outstanding fetches, as before | 73, 73, 71% | 1.31, 1.29, 1.29 | 1.28, 1.25, 1.29 |
+| by a plan over all groups | 62, 64, 68% | 1.52, 1.47, 1.32 | 1.41, 1.28, 1.28 |
+| as before, in a second series | 64, 72, 75% | 1.33, 1.28, 1.26 | 1.40, 1.27, 1.17 |
+| by a plan for each run of one group per server | 62, 62, 72% | 1.38, 1.25, 1.21 | 1.28, 1.43, 1.27 |
+| by that plan only among equally busy sources | 64, 57, 67% | 1.24, 1.36, 1.27 | 1.40, 1.39, 1.38 |
+
+The first plan assumed equal groups, but the benchmark's array uses only half of them. The second barely lowered the busiest sender, and left the busiest receiver as it was.
 
 ## Measurements on separate machines
 

@@ -262,7 +262,7 @@ impl FaultInjector {
         }
     }
 
-    async fn end_faults(&self) {
+    pub async fn end_faults(&self) {
         self.world.has_load.set(false);
         self.world.is_fault_phase.set(false);
         self.world.get_cluster().loss_probability = 0.0;

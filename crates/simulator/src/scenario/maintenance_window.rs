@@ -69,5 +69,6 @@ pub(super) async fn stop_servers_under_load(world: Rc<World>) {
         world.sleep_for(STEP_DURATION).await;
         advance_window(&world);
     }
-    world.has_load.set(false);
+    // This also expires the provisional pins that the load has left.
+    injector.end_faults().await;
 }
