@@ -46,6 +46,12 @@ GiB/s as the median and range of 9 alternating runs; the third column has 4.
 [fused kernel](fused-encoding.md) for the library's scalar tail. The kernel now ends with a masked vector, which also helps 16+2 at odd lengths.
 Decoding three fragments of a 4 MiB stripe runs at 5.9 GiB/s, and two of 16+2 at 7.7, as before.
 
+## Stripe sizes
+
+Writes were cut at 256 KiB per data fragment, which is 3.75 MiB at 15+3. Every 4 MiB unit of a checkpoint therefore became two stripes, with twice the messages
+and index entries, and no test failed. The limit now scales with the full data count, so fragments have 273 KiB. A unit of 8 MiB exceeds the
+largest 15+3 stripe of 7.5 MiB, so it is two stripes of 4 MiB, and 15+3 does not get the saving of long units unless they compress.
+
 ## A wrong parity
 
 A reader used to discard the first parity of a decoding that failed the writer's checksums. With two lost data fragments and a wrong Q, it would discard P,

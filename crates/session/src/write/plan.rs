@@ -4,8 +4,9 @@ use bytes::Bytes;
 use epochstore_placement::{Placement, locate_chunk, locate_dkey};
 use epochstore_protocol::{
     ChunkBox, ChunkRegion, CommitPart, ContainerId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error, Extent, GroupId,
-    INLINE_STRIPE_BYTES_MAX, INLINE_VALUE_BYTES_MAX, InlineStripe, LOG_ENTRY_BYTES_MAX, Mutation, ObjectId, Result,
-    Span, StripeId, StripeScope, StripeSlice, Threshold, Value, ValueData, ValueKey, define_threshold,
+    INLINE_STRIPE_BYTES_MAX, INLINE_VALUE_BYTES_MAX, InlineStripe, LOG_ENTRY_BYTES_MAX, MEMBER_COUNT_MAX, Mutation,
+    ObjectId, Redundancy, Result, Span, StripeId, StripeScope, StripeSlice, Threshold, Value, ValueData, ValueKey,
+    define_threshold,
 };
 use foldhash::HashMap;
 use serde::Serialize;
@@ -42,6 +43,8 @@ enum PlannedMutation {
 struct PlannedPart {
     group: GroupId,
     stripe_bytes_max: u32,
+    /// The same for the pieces of a long value.
+    long_stripe_bytes_max: u32,
     /// Indexes in `Plan::stripes`. Only the last stripe is still being filled.
     stripe_indexes: Vec<usize>,
     /// Each with the index of its write in the batch, ascending.
@@ -216,8 +219,8 @@ impl Planner<'_> {
                     PlannedMutation::Complete(Mutation::PutValue { key: key.clone(), value })
                 } else {
                     let is_long = byte_count > DATA_FRAGMENT_COUNT_MAX * FRAGMENT_BYTES_TARGET.get_value() as usize;
-                    let stripe_bytes_max =
-                        self.plan.parts[part_index].stripe_bytes_max * if is_long { LONG_FRAGMENT_FACTOR } else { 1 };
+                    let part = &self.plan.parts[part_index];
+                    let stripe_bytes_max = if is_long { part.long_stripe_bytes_max } else { part.stripe_bytes_max };
                     let piece_bytes = divide_evenly(byte_count, stripe_bytes_max as usize);
                     let pieces = split_buffers(parts, piece_bytes);
                     let slices = pieces.iter().map(|piece| self.append_buffers(part_index, piece)).collect();
@@ -243,9 +246,18 @@ impl Planner<'_> {
             _ => 0,
         };
         if part_index == self.plan.parts.len() {
-            let data_count = find_layout(self.placement, group)?.limit_redundancy(self.batch.redundancy).data_count;
-            let stripe_bytes_max = u32::from(data_count) * FRAGMENT_BYTES_TARGET.get_value();
-            let part = PlannedPart { group, stripe_bytes_max, stripe_indexes: Vec::new(), mutations: Vec::new() };
+            let redundancy = find_layout(self.placement, group)?.limit_redundancy(self.batch.redundancy);
+            let target_bytes = u32::from(redundancy.data_count) * FRAGMENT_BYTES_TARGET.get_value();
+            // With a third parity the fragments are larger, so that what fills one stripe of 16+2 fits in one of 15+3.
+            let full_data_count =
+                Redundancy { data_count: u8::MAX, ..redundancy }.limit_width(MEMBER_COUNT_MAX).data_count;
+            let part = PlannedPart {
+                group,
+                stripe_bytes_max: target_bytes * DATA_FRAGMENT_COUNT_MAX as u32 / u32::from(full_data_count),
+                long_stripe_bytes_max: target_bytes * LONG_FRAGMENT_FACTOR,
+                stripe_indexes: Vec::new(),
+                mutations: Vec::new(),
+            };
             self.plan.parts.push(part);
         }
         Ok(part_index)

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, Mutation, ValueData, ValueKey};
-use epochstore_session::{SessionOptions, WriteOperation};
+use epochstore_protocol::{Error, Mutation, Redundancy, ValueData, ValueKey};
+use epochstore_session::{SessionOptions, Write, WriteOperation};
 use futures::future::join_all;
 
 use crate::mock_pool::*;
@@ -24,6 +24,23 @@ async fn a_write_larger_than_every_budget_is_one_commit_across_groups() {
     let [(_, commit)] = &state.commits[..] else { panic!("expected one commit") };
     let widths = commit.parts.iter().map(|part| part.stripes.iter().map(|stripe| stripe.shape.data_count).collect());
     assert_eq!(widths.collect::<Vec<Vec<u8>>>(), [vec![16, 16, 16], vec![1], vec![16]]);
+}
+
+#[tokio::test]
+async fn three_parities_store_four_mebibytes_in_one_stripe() {
+    let pool = MockPool::start(20);
+    let session = pool.connect(SessionOptions::default()).await;
+    for (byte_count, expected_sizes) in
+        [(4 << 20, vec![4 << 20]), (7 << 20, vec![7 << 20]), (8 << 20, vec![4 << 20; 2])]
+    {
+        let key = ValueKey { object: OBJECT, dkey: "dkey".into(), akey: "akey".into() };
+        let operation = WriteOperation::Value { key, parts: vec![make_data(1, byte_count)], checksum: 0 };
+        let redundancy = Redundancy::new(15, 3);
+        session.write(Write { redundancy, ..make_write(vec![operation]) }).await.unwrap();
+        let state = pool.lock_state();
+        let shapes = state.commits.last().unwrap().1.parts[0].stripes.iter().map(|stripe| stripe.shape);
+        assert!(shapes.eq(expected_sizes.into_iter().map(|size| redundancy.create_shape(size))), "{byte_count}");
+    }
 }
 
 #[tokio::test]
