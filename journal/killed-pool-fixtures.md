@@ -20,3 +20,7 @@ An instrumented build counted the intents after each replica's recovery, in one 
 The fixtures of 0.5.0 are `killed`, `extended`, `degraded` and `replaced`. Their load also has a job with an incremental variable and retention, files, and Zarr
 arrays in a store and at a URL, which `upgrade_of_*_format_5_pool` verify and then continue. A valid credential must work, and a revoked one must not.
 Twelve live pools of 0.5.0, with 6 to 22 servers, were also killed under that load after two random events among a failure, a restart, an empty disk, a drain, an exclusion and an extension. All opened whole.
+
+The stored pool of format 6 adds compressed streams of each setting, a stream with units of both lengths, a shared commit, an unfinished attempt with
+both kinds of close records, an unfinished copy, credentials in three states, changed weights, restart gaps, and `15+3` and `4x` arrays from maintenance windows.
+It has no open window, because the test would see it expired after seven days at most. Its copy has no completion record, which needs a checkpoint of 32 MiB.

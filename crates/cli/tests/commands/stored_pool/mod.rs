@@ -3,6 +3,7 @@
 mod backup;
 mod format_3;
 mod format_4;
+mod format_6;
 mod transfer;
 mod upgrade;
 
@@ -95,6 +96,10 @@ async fn write_fixture() {
     let cluster = create_cluster(&options);
     let shell = Shell(cluster.get_directory());
     shell.get_text("cluster start --dir .");
+    // Since format 6, the images have the gap in the epochs that this restart leaves.
+    shell.get_text("cluster stop --dir .");
+    shell.get_text("cluster start --dir .");
+    format_6::set_weight(&shell, format_6::WEIGHTS[0]);
     shell.get_text("container create storm");
     shell.put_bytes("storm/log", &make_pattern(1, 200_000));
     shell.put_bytes("storm/deleted", b"only in the snapshot");
@@ -104,17 +109,26 @@ async fn write_fixture() {
     format_4::write_truncated_file(&pool, "in-images").await;
     format_4::write_checkpoints(&pool.create_container("patched", Default::default()).await.unwrap()).await;
     format_3::write_checkpoints(&pool.create_container("streamed", Default::default()).await.unwrap()).await;
+    format_6::write_container(&shell, &pool, format_6::CONTAINER_NAMES[0]).await;
+    format_6::write_long_stream(&pool).await;
+    format_6::write_in_maintenance(&shell, format_6::CONTAINER_NAMES[0]);
     format_3::force_service_snapshot(&pool.open_container("storm").await.unwrap()).await;
+    format_6::end_maintenance(&shell);
     // A restart moves the writes so far into index checkpoints. The later ones stay in the logs.
     shell.get_text("cluster stop --dir .");
     let _library = FaultLibrary::install(&cluster).unwrap();
     cluster.start(&Default::default()).unwrap();
+    format_6::set_weight(&shell, format_6::WEIGHTS[1]);
+    format_6::write_in_maintenance(&shell, format_6::CONTAINER_NAMES[1]);
+    format_6::end_maintenance(&shell);
     shell.put_bytes("storm/log --offset 100", b"overwritten");
     shell.put_bytes(&format!("storm/log --offset {}", CHUNK_BOUNDARY - 5000), &make_pattern(2, 10_000));
     shell.get_text("array delete storm/deleted");
 
     format_3::write_container(&pool, "in-logs").await;
     format_4::write_truncated_file(&pool, "in-logs").await;
+    format_6::write_container(&shell, &pool, format_6::CONTAINER_NAMES[1]).await;
+    format_6::write_unfinished_copy(&pool).await;
     let container = pool.open_container("storm").await.unwrap();
     let object = container.open_object(ObjectId(1)).unwrap();
     object.put(b"dkey", b"inline", "small").await.unwrap();
@@ -191,6 +205,11 @@ async fn pool_of_format_5_opens_whole() {
     verify_fixture(5).await;
 }
 
+#[tokio::test]
+async fn pool_of_format_6_opens_whole() {
+    verify_fixture(6).await;
+}
+
 /// Release 3 wrote arrays 0 to 5 on five servers, and the others after an extension to 24, for which it had other layouts.
 #[test]
 fn extended_pool_of_format_3_opens_whole_and_moves_to_the_current_layouts() {
@@ -240,9 +259,20 @@ async fn verify_fixture(version: u16) {
             format_4::verify_checkpoints(&pool.open_container("patched").await.unwrap()).await;
             format_4::verify_substituted_array(&pool).await;
         }
+        if version >= 6 {
+            format_6::verify_weights(shell);
+            for name in format_6::CONTAINER_NAMES {
+                format_6::verify_container(shell, name).await;
+                format_6::verify_three_parities(shell, name);
+            }
+            format_6::verify_long_stream(&Pool::connect(directory.path().join("pool.toml")).await.unwrap()).await;
+        }
     }
     let pool = Pool::connect(directory.path().join("pool.toml")).await.unwrap();
-    for (name, first_version) in [("storm", 1), ("streamed", 3), ("patched", 4)] {
+    if version >= 6 {
+        format_6::continue_jobs(&pool).await;
+    }
+    for (name, first_version) in [("storm", 1), ("streamed", 3), ("patched", 4), ("copying", 6)] {
         if version >= first_version {
             transfer::verify_transfers(pool.open_container(name).await.unwrap()).await;
         }
