@@ -20,6 +20,8 @@ const OVERDUE_DURATION: Duration = Duration::from_millis(1200);
 /// A check runs once per this many consecutive ticks with an overdue request. In a stalled session, the interval starts
 /// at one tick and doubles up to this.
 const CHECK_INTERVAL_TICK_COUNT: u64 = 16;
+/// While the link of this host is congested, the checks of all its processes would take much of it.
+const CONGESTED_CHECK_INTERVAL_TICK_COUNT: u64 = 4 * CHECK_INTERVAL_TICK_COUNT;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -39,13 +41,14 @@ impl MapCheck {
     }
 
     /// Ends a tick, and returns whether a check is due.
-    fn finish_tick(&self, is_stalled: bool) -> bool {
+    fn finish_tick(&self, is_stalled: bool, is_congested: bool) -> bool {
         if !self.is_requested.swap(false, Ordering::Relaxed) {
             self.overdue_tick_count.store(0, Ordering::Relaxed);
             return false;
         }
         let tick_count = self.overdue_tick_count.fetch_add(1, Ordering::Relaxed) + 1;
-        is_stalled && tick_count.is_power_of_two() || tick_count.is_multiple_of(CHECK_INTERVAL_TICK_COUNT)
+        let interval = if is_congested { CONGESTED_CHECK_INTERVAL_TICK_COUNT } else { CHECK_INTERVAL_TICK_COUNT };
+        is_stalled && tick_count.is_power_of_two() || tick_count.is_multiple_of(interval)
     }
 }
 
@@ -53,7 +56,7 @@ impl Session {
     /// Asks a random server for its map version if a check is due, and makes the poller fetch a newer one.
     pub(crate) fn check_map_version(&self) {
         let is_stalled = self.shared.watchdog.get_stall_duration(Duration::ZERO) >= SUSPICION_TIMEOUT;
-        if !self.shared.watchdog.map_check.finish_tick(is_stalled) {
+        if !self.shared.watchdog.map_check.finish_tick(is_stalled, self.shared.control_connector.is_host_congested()) {
             return;
         }
         let placement = self.get_placement();
@@ -84,10 +87,10 @@ mod tests {
             let map_check = MapCheck::default();
             let check_ticks = (1..50).filter(|_| {
                 map_check.record_wait(OVERDUE_DURATION);
-                map_check.finish_tick(is_stalled)
+                map_check.finish_tick(is_stalled, false)
             });
             assert_eq!(Vec::from_iter(check_ticks), expected_ticks);
-            assert!(!map_check.finish_tick(is_stalled));
+            assert!(!map_check.finish_tick(is_stalled, false));
         }
     }
 }

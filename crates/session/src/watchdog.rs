@@ -131,7 +131,8 @@ impl Session {
             let tick_duration = (now - std::mem::replace(&mut last_tick_time, now)).min(TICK_DURATION_MAX);
             watchdog.active_milliseconds.fetch_add(tick_duration.as_millis() as u64, Ordering::Relaxed);
             let answer_delay = self.shared.data_connections.take_longest_answer_delay();
-            let is_reported = self.shared.data_connections.take_progress_report();
+            let is_reported = self.shared.data_connections.take_progress_report()
+                || self.shared.control_connector.is_host_congested();
             let wait_duration = if is_reported { answer_delay.max(PROGRESS_INTERVAL_MAX) } else { answer_delay };
             queue_gap += tick_duration;
             if wait_duration >= QUEUE_WAIT_MIN {

@@ -79,6 +79,12 @@ struct Dialer {
     longest_answer_delay_milliseconds: AtomicU64,
 }
 
+impl Dialer {
+    fn is_host_congested(&self) -> bool {
+        self.siblings.congestion_time.lock().is_some_and(|time| time.elapsed() < CONGESTION_REPORT_LIFETIME)
+    }
+}
+
 /// What a connector shares with its siblings.
 struct SiblingState {
     pool: Arc<BufferPool>,
@@ -250,7 +256,7 @@ impl Connector {
 
     /// Returns whether a server has recently told this connector or a sibling that the link of this host is congested.
     pub fn is_host_congested(&self) -> bool {
-        self.0.dialer.siblings.congestion_time.lock().is_some_and(|time| time.elapsed() < CONGESTION_REPORT_LIFETIME)
+        self.0.dialer.is_host_congested()
     }
 
     /// Returns whether a server that answered a recent read has many writers waiting.
@@ -478,7 +484,8 @@ impl ConnectionTask {
         bound_retransmission_timeout(&stream, connect_time.elapsed());
         self.dialer.siblings.is_credential_verified.store(true, Ordering::Relaxed);
         let routes = &self.dialer.siblings.tunnel_routes;
-        if !self.dialer.is_any_server_accepted && routes.is_echo_needed(address, connect_time.elapsed()) {
+        let is_echo_useful = !self.dialer.is_any_server_accepted && !self.dialer.is_host_congested();
+        if is_echo_useful && routes.is_echo_needed(address, connect_time.elapsed()) {
             let echo = timeout(HANDSHAKE_TIMEOUT, exchange_echo(&mut stream)).await;
             // After a timeout no tunnel has passed either, and the next connection at least serves small requests.
             if proxy_address.is_none() {

@@ -388,6 +388,10 @@ impl Responder {
         if !frame.payload.is_empty() {
             channel.report_write_backlog();
         }
+        // A process whose only request is lost again and again has no other sign that the cause is a queue.
+        if channel.link.ingress.is_host_congested(channel.host_id) {
+            channel.send_report(FrameKind::Congestion);
+        }
         // The charges include the reply's own and one for each unanswered request.
         if frame.payload.is_empty() || channel.get_charged_bytes() <= UNSCHEDULED_BYTES_MAX {
             return channel.outbox.push_frame(frame, Some(charge));

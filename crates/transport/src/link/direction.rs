@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -43,6 +43,9 @@ pub(crate) struct Direction {
     /// Copies of the schedule's state after the latest batch.
     has_shared_backlog: AtomicBool,
     delivered_count: AtomicU64,
+    /// A copy that the timers update. The flag spares the replies of a calm link the lock.
+    congested_hosts: RwLock<Vec<u64>>,
+    has_congested_hosts: AtomicBool,
 }
 
 struct DirectionState {
@@ -74,6 +77,8 @@ impl Direction {
             expiry_needed: Notify::new(),
             has_shared_backlog: AtomicBool::new(false),
             delivered_count: AtomicU64::new(0),
+            congested_hosts: RwLock::default(),
+            has_congested_hosts: AtomicBool::new(false),
         }
     }
 
@@ -133,6 +138,15 @@ impl Direction {
         self.has_shared_backlog.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn is_host_congested(&self, host_id: u64) -> bool {
+        self.has_congested_hosts.load(Ordering::Relaxed) && self.congested_hosts.read().contains(&host_id)
+    }
+
+    fn set_congested_hosts(&self, host_ids: Vec<u64>) {
+        self.has_congested_hosts.store(!host_ids.is_empty(), Ordering::Relaxed);
+        *self.congested_hosts.write() = host_ids;
+    }
+
     pub(crate) fn get_delivered_count(&self) -> u64 {
         self.delivered_count.load(Ordering::Relaxed)
     }
@@ -163,11 +177,13 @@ impl Direction {
                 let (is_expiry_needed, counters) = self.update_schedule(|schedule, now| {
                     let is_expiry_needed = schedule.is_expiry_needed();
                     schedule.expire_grants(now);
+                    self.set_congested_hosts(schedule.list_congested_hosts(now));
                     (is_expiry_needed, schedule.get_counters())
                 });
                 if is_expiry_needed {
                     end_time = Instant::now() + TIMER_LINGER_DURATION;
                 } else if Instant::now() >= end_time {
+                    self.set_congested_hosts(Vec::new());
                     break;
                 }
                 let is_sample_needed = counters.waiting_bytes > 0 || counters.late_count > sampled_late_count;

@@ -456,6 +456,11 @@ impl<T> LinkSchedule<T> {
         self.counters.waiting_bytes > 0
     }
 
+    /// Returns the ids of the congested hosts.
+    pub(crate) fn list_congested_hosts(&self, now: Duration) -> Vec<u64> {
+        self.hosts.iter().filter(|(_, host)| host.is_congested(now)).map(|(&host_id, _)| host_id).collect()
+    }
+
     /// Returns the item of the first transfer that waits for a congested host.
     pub(crate) fn find_congested_item(&mut self, now: Duration) -> Option<&T> {
         let (_, id) = self.hierarchy.find_entry(|host_id| self.hosts[&host_id].is_congested(now), |_| true)?;
