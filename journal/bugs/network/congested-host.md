@@ -29,17 +29,21 @@ on real processes, no run with 15% to 35% loss stopped for good.
 
 **Cost.** While its host is congested, a session learns of a new map up to 4 s later.
 
-**Open.** The link still drops over a third of its packets, because every payload starts with a burst of ten. About one process in 600
-then hears nothing for its timeout. A connection whose granted payload has not begun to arrive gets no progress reports, which is the
-probable cause. The case takes about 210 s, because many fragments are stored twice.
+**The last failures.** The link still drops over a third of its packets, because every payload starts with a burst of ten. About one process in 600
+then heard nothing for its timeout: only a transfer that waited for a grant got reports. Now every reply to a congested host carries one, also that of a map poll,
+and the session counts that time as queue time. Such a session also sends no echo, and a quarter of its map checks.
+
+In one run before, 400 processes made 34,600 map checks and 396 echoes, and 382 stripes expired and were stored again: their fragments arrive up to minutes apart.
+Two runs took 213 and 224 s, and one process failed. Without echoes and tunnels, one run took 185 s; also without map checks, six took 153 to 175 s. Three of those seven still had failures.
+With the change, six concurrent runs had none, in 118 to 180 s. A stripe that takes over a minute is still stored twice.
 
 A lossy host whose processors are also overloaded is probably taken for congested, for 3 s at a time. With 15% loss, its writers had 2 to 9 times fewer
 writes than with 0.5.0 in most intervals of 5 s. Those were single runs on a busy machine, of a build with debug assertions against a release.
 On a network that reorders packets, any later stall of 10 ms also counts as a loss, because the kernel's counter is read only at stalls.
 
-**Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`, which is expected to fail in some runs.
+**Test.** `link::simulation::network`, and the case `slow_shared_link_fails_ranks`.
 
-**Later trials,** of which none is in the product. With a report in every reply to a congested host, six runs had no failure and took 169 to 199 s. Before, one of seven had three failures.
+**Earlier trials.** With a report in every reply to a congested host, six runs had no failure and took 169 to 199 s. Before, one of seven had three failures.
 In release builds, 24 writers beside 40 busy loops on one core, with 15% loss, made 224 to 258 writes, and 268 to 291 with 0.5.0; a debug build made 181.
 A verdict that also required late acknowledgments of eight probes gave 268 to 278, and five runs of the case's workload took 112 to 134 s. But three other runs, which
 started on overloaded cores, had 35 to 88 failures, so it was dropped.

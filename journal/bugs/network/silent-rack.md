@@ -22,6 +22,7 @@ In two runs after that, on a loaded host, the puts took 6.0 and 6.2 s. In the fi
 **Starved hosts.** With 32 shared cores at a load average of 30 to 40, the puts took 1.7 and 2.3 s. With all 999 servers of a dev build confined to three cores just before the fault, all puts failed, and no server was marked down in 47 s.
 Reports were sent, but the pool service answered no request in time, and the access leases expired. `pool format` also times out there. The likely cause is that the leader gets the same thousandth of
 those cores as every other server. Nothing was changed for that, and the threshold between the two was not measured.
+[Cancelled rounds](../pool/cancelled-rounds.md) may have contributed. Before that fix, 360 servers on four cores beside 64 busy loops passed in 3.9 s, and 630 could not be formatted, so it was not compared.
 
 Tests: `silent_rack_fails_checkpoint`, and `all_servers_of_a_silent_rack_are_confirmed_at_once`.
 
