@@ -35,6 +35,51 @@ The defines and the commit were probably short before only because the readers h
 I expected the begin to wait for long merged reads, and shortening them changed little. A trace of all servers' writes showed the cause: the begin
 wrote to 16 groups, one after another. It lists the incremental arrays, and each dkey's query waited for a log entry that closed its epoch.
 
+## Results
+
+Seconds in three alternating runs, with `EPOCHSTORE_ALL_RANKS_DEFINE=1`. The modelled disks ran on the loaded host, and the rest on an idle 32-core EPYC.
+
+| | alone | before | after | target |
+|---|---|---|---|---|
+| modelled disks, readers of the same container | 2.0 | 14.7 to 15.6 | 3.2 to 3.3 | 1.4 times: **missed**, 1.6 |
+| readers of another | 2.0 to 2.3 | 9.3 to 11.6 | 3.2 to 3.3 | the same |
+| one real disk for all 18 servers, 1.3 GB, the same container | 0.52 to 0.91 | 2.0 to 4.9 | 1.7 to 1.9 | **missed**, 3.5 |
+| a small job beside a large checkpoint | 0.11 to 0.17 | 2.2 to 2.4 | 2.0 to 2.1 | 1 s: **missed** |
+| beside a large restart | | 2.0 | 1.6 | 1 s: **missed** |
+| restart of `scale-model --variables 10` | | 7.0 to 8.1 | 7.0 to 7.7 | |
+| restart of `small --variables 125` on the real disk | | 1.6 to 1.7 | 1.7 to 1.9 | |
+
+On the real disk the commit took 0.42 to 0.47 s, against 0.07 to 0.30 s before. A server cannot hold back the reads of others on its disk. The runs with another
+container were inconclusive there: the time alone varied from 0.6 to 3.3 s, and once the caches served the readers. The benchmark has bounded them since.
+
+The small job's devices are idle. Its begin and its commit are chains of dependent messages, which wait in the links' FIFO queues of 11 to 16 ms. Only the concurrent
+listing helped it, and halved its begin. Priority in the network, or a commit with fewer rounds, was not built.
+
+## The rate of fetches
+
+`server_ingest --read` on 16 cores keeps about 14 of them busy, and its clients half of theirs. But each of its 8,000 connections had receive buffers of its own, which
+no cache held. Sibling connectors now share them, as a rank's connections do. So the gain below is the benchmark's and that of [longer units](long-units.md); the server's path is unchanged.
+
+| GB/s (CPU s/GB), three alternating runs | separate buffers | shared buffers | bare loop |
+|---|---|---|---|
+| fragments of 256 KiB | 10.3 and 10.8 (1.28); one run failed | 11.8 to 13.0 (1.04 to 1.15) | 19.7 to 22.7 (0.65 to 0.76) |
+| 512 KiB | 0.8 to 4.4 | 14.4 to 16.4 (0.87 to 0.98) | 21.1 to 22.3 (0.62 to 0.71) |
+
+The medians are 73% of the bare loop's rate at 1.29 times its CPU time, against targets of 75% and 1.3. On two cores, `sendmsg` has 56% of the server's samples: the copy 21%,
+zeroing its pages 17%, and the delivery on loopback 12%. No function of the server exceeds 1.1%. With two targets and 3,000 connections, copies of replies had another 14%.
+`MSG_ZEROCOPY` could save the kernel's copy and zeroing, but loopback copies anyway, so it could not be measured and was not built.
+
+## The cache
+
+It may now use its whole share of a sixth of the memory, instead of at most 1 GiB per target. These are single restarts of 25 writers' columns, 3.1 GiB, from six modelled disks of 30 MiB/s.
+
+| device bytes per byte | a cache of 4% of the stored bytes | unbounded |
+|---|---|---|
+| 16 readers | 1.01 | 1.05 |
+| 36 readers | 1.48: **missed**, 1.15 | 1.03 |
+
+The 36 readers may read 70% of the data ahead, and those of the main job 1.4%, so these probably drift further apart.
+
 ## Open
 
 - A dependent commit still waits for the one fragment that is being read, 25 ms on these disks, and a checkpoint has about 20 besides its defines.
