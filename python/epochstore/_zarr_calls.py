@@ -28,6 +28,8 @@ ABANDONED_DELETION_SECONDS = 60
 
 # The versions that the requests of the current shard read have seen. `None` stands for a missing shard.
 read_versions: ContextVar[set[int | None] | None] = ContextVar("read_versions", default=None)
+# Whether the call is a method of `zarr.Array`, which returns elements within its shape and no key's value.
+is_array_call = ContextVar("is_array_call", default=False)
 # One event per enclosing call, which is set when that call raises.
 _failure_events: ContextVar[tuple[threading.Event, ...]] = ContextVar("failure_events", default=())
 _running_writes: dict[Future[None], tuple[threading.Event, ...]] = {}

@@ -110,7 +110,7 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
             fields = native.read_item(self._locate_key(key), start, stop, self._get_read_epoch(), probed_items)
         return None if fields is None else Blob(*fields)
 
-    def _store_blobs(self, conditions: Conditions, updates: Updates) -> int:
+    def _store_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool) -> int:
         if self._file_system._intrans:
             raise InvalidArgumentError(f"an fsspec transaction cannot defer the writes of {self!r}")
         updates = updates | self._build_flag_updates(conditions, updates)
@@ -119,6 +119,7 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
             [(self._locate_key(key), epoch) for key, epoch in conditions.items()],
             [(self._locate_key(key), value) for key, value in updates.items() if key not in tree_keys],
             [self._format_path(encode_key(key.removeprefix(_TREE_PREFIX))) for key in tree_keys],
+            retries_conflicts,
         )
 
     def _build_flag_updates(self, conditions: Conditions, updates: Updates) -> Updates:

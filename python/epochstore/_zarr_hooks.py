@@ -13,7 +13,7 @@ from zarr.codecs import ShardingCodec
 from zarr.core.buffer import default_buffer_prototype
 from zarr.storage import MemoryStore, StorePath
 
-from epochstore._zarr_calls import cancel_writes_on_error, read_versions, set_context
+from epochstore._zarr_calls import cancel_writes_on_error, is_array_call, read_versions, set_context
 
 Method: TypeAlias = Callable[..., Any]
 
@@ -45,6 +45,11 @@ def _run_blocking_call(original: Method, *arguments: Any, **options: Any) -> Any
         raise
 
 
+def _run_array_call(original: Method, *arguments: Any, **options: Any) -> Any:
+    with set_context(is_array_call, True):
+        return _run_blocking_call(original, *arguments, **options)
+
+
 async def _read_shard(original: Method, codec: object, byte_getter: Any, *arguments: Any, **options: Any) -> Any:
     versions: set[int | None] = set()
     try:
@@ -65,4 +70,4 @@ async def _read_shard(original: Method, codec: object, byte_getter: Any, *argume
 wrap_method(ShardingCodec, "_decode_partial_single", _read_shard)
 for _name in ("core.sync", "core.array", "core.group", "api.synchronous"):
     if hasattr(_module := importlib.import_module(f"zarr.{_name}"), "sync"):
-        wrap_method(_module, "sync", _run_blocking_call)
+        wrap_method(_module, "sync", _run_array_call if _name == "core.array" else _run_blocking_call)

@@ -33,6 +33,7 @@ from zarr.core.indexing import BasicIndexer
 from zarr.errors import ContainsArrayError
 from zarr.storage._common import ensure_no_existing_node, make_store_path
 
+from epochstore._zarr_assignments import Assignment, current_assignment
 from epochstore._zarr_calls import set_context
 from epochstore._zarr_deletion import list_marker_keys, report_unfreed_space
 from epochstore._zarr_hooks import Method, wrap_method
@@ -53,7 +54,7 @@ from epochstore._zarr_transactions import (
     open_transaction,
     retry_conflicts,
 )
-from epochstore._zarr_updates import ConditionalStore, Conditions, get_conditional_store, is_conditional
+from epochstore._zarr_updates import get_conditional_store, is_conditional
 from epochstore.errors import (
     ConditionFailedError,
     EpochReclaimedError,
@@ -91,14 +92,6 @@ class AppendedRegion(NamedTuple):
     values: Any
 
 
-class Assignment(NamedTuple):
-    """What each chunk write of one assignment requires."""
-
-    store: ConditionalStore
-    conditions: Conditions
-
-
-current_assignment: ContextVar[Assignment | None] = ContextVar("current_assignment", default=None)
 # If set, `resize` changes only its handle, and adds its arguments to this list.
 deferred_resizes: ContextVar[list[Resize] | None] = ContextVar("deferred_resizes", default=None)
 # If set, the current assignment belongs to a `DistributedAppend`, and requires this epoch of the generation key.
@@ -323,11 +316,12 @@ async def _set_selection(original: Method, array: AsyncArray[Any], indexer: Any,
             async with finish_writes_on_error():
                 with set_context(current_assignment, assignment):
                     await original(array, indexer, value, **options)
+                await assignment.commit_updates()
             return
         except ConditionFailedError:
             # Only a concurrent shrink that has kept the selection repeats the assignment.
             previous, assignment = assignment, await retry_conflicts(validate_assignment)
-            if assignment == previous:
+            if assignment.conditions == previous.conditions:
                 raise
 
 

@@ -39,7 +39,8 @@ class StaleHandleError(ConditionFailedError):
 class CommitSize:
     """An upper estimate of the size of a commit."""
 
-    def __init__(self) -> None:
+    def __init__(self, data_bytes_max: int | None = None) -> None:
+        self._data_bytes_max = data_bytes_max or _BUFFER_BYTES_MAX
         self._metadata_bytes = self._data_bytes = 0
 
     def add_update(self, key: str, byte_count: int = 0) -> None:
@@ -50,7 +51,7 @@ class CommitSize:
 
     def is_full(self) -> bool:
         """Return whether further updates belong in another commit."""
-        return self._metadata_bytes > _METADATA_BYTES_MAX or self._data_bytes > _BUFFER_BYTES_MAX
+        return self._metadata_bytes > _METADATA_BYTES_MAX or self._data_bytes > self._data_bytes_max
 
 
 class Transaction:

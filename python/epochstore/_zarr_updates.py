@@ -68,8 +68,11 @@ class ConditionalStore(Store):
         """Return an epoch that includes every acknowledged write."""
 
     @abstractmethod
-    def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
-        """Apply `updates` atomically if `conditions` hold, and return the epoch."""
+    def _commit_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool = True) -> int:
+        """Apply `updates` atomically if `conditions` hold, and return the epoch.
+
+        Without `retries_conflicts`, a concurrent write to one of the keys may also raise `ConditionFailedError`.
+        """
 
     @abstractmethod
     def _finish_deletions(self, path: str) -> None:
@@ -112,6 +115,12 @@ def find_calling_path(key: str) -> StorePath | None:
     """Return the `StorePath` through which Zarr accesses `key` in the current call."""
     path = _calling_path.get()
     return path if path is not None and path.path == key else None
+
+
+def is_direct_access(store: ConditionalStore, key: str) -> bool:
+    """Return whether Zarr accesses `key` in the current call without a wrapper around `store`."""
+    path = find_calling_path(key)
+    return path is not None and path.store is store
 
 
 async def wait_for_earlier_updates(store_id: Hashable, path: StorePath) -> None:

@@ -17,12 +17,12 @@ from zarr import AsyncArray
 from zarr.core.buffer import default_buffer_prototype
 from zarr.storage import MemoryStore, StorePath
 
+from epochstore._zarr_assignments import current_assignment
 from epochstore._zarr_bounds import ChunkBounds, find_exceeded_bounds, list_candidate_arrays, parse_array_document
-from epochstore._zarr_calls import ARRAY_DOCUMENT_NAMES, read_versions
-from epochstore._zarr_metadata import current_assignment
+from epochstore._zarr_calls import ARRAY_DOCUMENT_NAMES, is_array_call, read_versions
 from epochstore._zarr_shapes import clear_truncated_elements
 from epochstore._zarr_transactions import find_transaction, format_shape_marker_key
-from epochstore._zarr_updates import Blob, ConditionalStore
+from epochstore._zarr_updates import Blob, ConditionalStore, is_direct_access
 
 # No write has this epoch, so a write that is derived from a trimmed chunk cannot erase the values of a live append.
 _TRIMMED_CHUNK_EPOCH = 0
@@ -31,7 +31,8 @@ _LOOKUP_KEY_COUNT_MAX = 1024
 
 def read_visible_blob(store: ConditionalStore, key: str, start: int, stop: int | None) -> Blob | None:
     """Like `store._read_blob`, without the elements outside the shape of an array that has a marker."""
-    if _is_array_access(store):
+    # A wrapper, such as a cache, could pass the value of an array's read on to a copy.
+    if _is_array_access(store) or (is_array_call.get() and is_direct_access(store, key)):
         return store._read_blob(key, start, stop)
     marker_paths, document_epoch = _map_marker_keys(store, list_candidate_arrays(key)), 0
     while blob := store._read_blob(key, start, stop, [*marker_paths]):

@@ -29,11 +29,11 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Suf
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import StorePath
 
-from epochstore import _native, _zarr_deletion
+from epochstore import _native, _zarr_deletion, _zarr_metadata  # noqa: F401
 from epochstore._arguments import check_integer
 from epochstore._process import report_deleted_container
+from epochstore._zarr_assignments import BATCHED_CHUNK_BYTES_MAX, current_assignment
 from epochstore._zarr_calls import guard_write, record_version
-from epochstore._zarr_metadata import current_assignment
 from epochstore._zarr_transactions import (
     INTERNAL_PREFIX,
     decode_key,
@@ -49,6 +49,7 @@ from epochstore._zarr_updates import (
     Updates,
     find_calling_path,
     finish_update,
+    is_direct_access,
     record_read,
     wait_for_earlier_updates,
 )
@@ -173,8 +174,7 @@ class ZarrStore(ConditionalStore):
         return blob.byte_count
 
     async def set(self, key: str, value: Buffer) -> None:
-        with self._finish_update(key) as condition:
-            await asyncio.to_thread(self._update_blob, key, value, condition)
+        await self._update_key(key, value)
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         if find_transaction(self) is None or not await self.exists(key):
@@ -182,8 +182,7 @@ class ZarrStore(ConditionalStore):
                 await asyncio.to_thread(self._update_blob, key, value, Condition(expected_epoch=None))
 
     async def delete(self, key: str) -> None:
-        with self._finish_update(key) as condition:
-            await asyncio.to_thread(self._update_blob, key, None, condition)
+        await self._update_key(key, None)
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
@@ -318,10 +317,20 @@ class ZarrStore(ConditionalStore):
         transaction = find_transaction(self)
         return finish_update(key, None if transaction is None else transaction.commit_stack)
 
+    async def _update_key(self, key: str, value: Buffer | None) -> None:
+        with self._finish_update(key) as condition:
+            assignment = current_assignment.get()
+            is_small = value is None or len(value) <= BATCHED_CHUNK_BYTES_MAX
+            # A wrapper, such as a cache, would take the return for a commit.
+            if assignment and assignment.store is self and is_small and not condition and is_direct_access(self, key):
+                await assignment.add_update(key, _view_bytes(value))
+            else:
+                await asyncio.to_thread(self._update_blob, key, value, condition)
+
     def _update_blob(self, key: str, value: Buffer | None, condition: Condition | None) -> None:
         """Set `key` to `value`, or delete it for `None`."""
         self._check_writable()
-        data = None if value is None else value.as_numpy_array().ravel().data
+        data = _view_bytes(value)
         conditions = {} if condition is None else {key: condition.expected_epoch}
         if transaction := find_transaction(self):
             if condition is not None:
@@ -346,12 +355,12 @@ class ZarrStore(ConditionalStore):
         else:
             _zarr_deletion.commit_outside_deletions(self, key, value, conditions)
 
-    def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
+    def _commit_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool = True) -> int:
         self._check_writable()
         with guard_write(), self._report_deleted_container():
-            return self._store_blobs(conditions, updates)
+            return self._store_blobs(conditions, updates, retries_conflicts)
 
-    def _store_blobs(self, conditions: Conditions, updates: Updates) -> int:
+    def _store_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool) -> int:
         return self._open_blobs().commit_updates([*conditions.items()], [*updates.items()])
 
     def _open_blobs(self) -> _native.BlobStore:
@@ -369,6 +378,10 @@ def _verify_snapshot(pool: _native.Pool, container_handle: bytes, epoch: int) ->
     """
     if all(Snapshot(*fields).epoch != epoch for fields in pool.attach_container(container_handle).list_snapshots()):
         raise EpochReclaimedError(f"this store's snapshot with epoch={epoch} was deleted, or discarded by a restore")
+
+
+def _view_bytes(value: Buffer | None) -> memoryview | None:
+    return None if value is None else value.as_numpy_array().ravel().data
 
 
 def _format_directory(prefix: str) -> bytes:

@@ -12,14 +12,16 @@ use futures::{StreamExt, stream};
 
 use crate::directory::{build_lookup_keys, check_presence, convert_removal_to_conflict};
 use crate::error::{quote_name, reject_argument};
-use crate::format::{Key, MARKER_AKEYS, PRESENCE_AKEY, decode_value};
+use crate::format::{Key, MARKER_AKEYS, PRESENCE_AKEY, Record, decode_value};
 use crate::metadata::decode_record;
-use crate::paths::split_path;
+use crate::paths::{DIRECTORY_MODE, split_path};
 use crate::transaction::Transaction;
 use crate::unfinished_resize::RESIZE_FLAG_NAME;
 use crate::{Creator, FileError, FileSystem, Node, NodeKind, OpenOptions, Result};
 
 const LOOKUP_CONCURRENCY_MAX: usize = 64;
+/// Each new directory is 34 values of a commit.
+const CREATED_DIRECTORY_COUNT_MAX: usize = 256;
 const PERMISSION_BITS: u16 = 0o777;
 
 /// Names a value that [`FileSystem::replace_items`] sets.
@@ -153,6 +155,17 @@ impl FileSystem {
         }
     }
 
+    /// Like [`Self::replace_items`], but a conflict also fails with [`Error::ConditionFailed`]. A commit of many files
+    /// would otherwise repeat for as long as another writer replaces one of them.
+    pub async fn replace_items_once(
+        &self,
+        conditions: &[(TreeItem, Option<Epoch>)],
+        updates: &[(TreeItem, Option<Bytes>)],
+    ) -> Result<Epoch> {
+        let attempt = || async { Ok(self.try_replace(conditions, updates, false).await) };
+        Ok(self.retry_conflicts(attempt).await?.map_err(convert_removal_to_conflict)??)
+    }
+
     /// The inner error is a failed condition of the caller, which no further attempt can satisfy.
     async fn try_replace(
         &self,
@@ -212,10 +225,19 @@ impl FileSystem {
         updates: &[(TreeItem, Option<Bytes>)],
         lookups: &[Lookup<'_>],
     ) -> Result<bool> {
-        let mut paths = Vec::new();
+        let (mut paths, mut absent_entries) = (Vec::new(), BTreeMap::new());
         for ((item, value), lookup) in updates.iter().zip(lookups) {
             if value.is_some() && !lookup.has_directory {
                 paths.push(item.split_names()?.0.join(&b'/'));
+                absent_entries.extend(lookup.values[1].is_none().then_some((&lookup.keys[1], lookup)));
+            }
+        }
+        if !absent_entries.is_empty() {
+            let absent_entries = Vec::from_iter(absent_entries.into_values().take(CREATED_DIRECTORY_COUNT_MAX));
+            match self.create_directories_together(&absent_entries).await {
+                // One at a time, competing writers all make progress.
+                Err(FileError::Store(Error::ConditionFailed(_))) => {}
+                result => return result.and(Ok(true)),
             }
         }
         paths.sort_unstable();
@@ -228,6 +250,26 @@ impl FileSystem {
             };
         }
         Ok(!paths.is_empty())
+    }
+
+    /// Creates a directory for each of the distinct, absent entries of `lookups`, in one commit.
+    async fn create_directories_together(&self, lookups: &[&Lookup<'_>]) -> Result<()> {
+        let (mut transaction, creator) = (self.begin_transaction()?, Creator::from_process(DIRECTORY_MODE));
+        let states = BTreeMap::from_iter(lookups.iter().flat_map(|lookup| lookup.keys.iter().zip(&lookup.values)));
+        for (key, stored) in states {
+            transaction.require_value(key, stored.as_ref().map(|stored| stored.epoch))?;
+        }
+        let record_keys = Vec::from_iter(lookups.iter().map(|lookup| lookup.directory.build_record_key()));
+        for (&&Lookup { directory, name, .. }, parent) in
+            lookups.iter().zip(self.read_values(&record_keys).await?.value)
+        {
+            let base = creator.build_record(&decode_record(directory, parent.as_ref())?, true);
+            let id = u128::from_le_bytes(draw_random_bytes()?);
+            let node = Node { id, kind: NodeKind::Directory, record_shard: directory.locate_name(name) };
+            transaction.put_node(directory, name, node, &Record { parent: Some(directory), ..base })?;
+        }
+        lookups.first().inspect(|lookup| transaction.set_coordinating_key(&lookup.keys[1]));
+        transaction.commit().await.map(drop)
     }
 
     /// Reads the record of each existing node, and else that of its directory.

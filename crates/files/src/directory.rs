@@ -8,7 +8,7 @@ use futures::future::{try_join, try_join_all};
 use crate::error::{quote_name, reject_argument};
 use crate::format::{
     CHANGE_AKEY, Key, MARKER_AKEYS, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY, Record, Shard,
-    decode_value,
+    Timestamp, decode_value,
 };
 use crate::metadata::StoredRecord;
 use crate::moves::build_move_key;
@@ -160,12 +160,7 @@ impl FileSystem {
             if transaction.read_entry(directory, name).await?.is_some() {
                 return Err(FileError::AlreadyExists(quote_name(name)));
             }
-            transaction.put_entry(directory, name, node)?;
-            transaction.put_value(&node.build_record_key(), &record)?;
-            let timestamp = transaction.put_time(&node.build_time_key(), None)?;
-            if kind == NodeKind::Directory {
-                node.build_shard_keys(PRESENCE_AKEY).iter().try_for_each(|key| transaction.put_value(key, &()))?;
-            }
+            let timestamp = transaction.put_node(directory, name, node, &record)?;
             let epoch = transaction.commit().await?;
             let stored = StoredRecord { value: record.clone(), write_epoch: epoch, read_epoch: epoch };
             Ok(stored.describe_node(node, 0, timestamp.to_system_time(), timestamp.convert_epoch(epoch)))
@@ -271,6 +266,16 @@ impl FileSystem {
 }
 
 impl Transaction<'_> {
+    /// Stores the new `node` under `name`, whose absence the caller has required.
+    pub(crate) fn put_node(&mut self, directory: Node, name: &[u8], node: Node, record: &Record) -> Result<Timestamp> {
+        self.put_entry(directory, name, node)?;
+        self.put_value(&node.build_record_key(), record)?;
+        if node.kind == NodeKind::Directory {
+            node.build_shard_keys(PRESENCE_AKEY).iter().try_for_each(|key| self.put_value(key, &()))?;
+        }
+        self.put_time(&node.build_time_key(), None)
+    }
+
     /// The commit also fails if `directory` is removed first.
     async fn read_entry(&mut self, directory: Node, name: &[u8]) -> Result<Option<Node>> {
         let values = self.read_values(&build_lookup_keys(directory, directory.locate_name(name), name)?).await?;

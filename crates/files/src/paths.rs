@@ -7,7 +7,7 @@ use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
 use crate::{Creator, DirectoryEntry, File, FileError, FileSystem, Metadata, NewNode, Node, OpenOptions, Result};
 
-const DIRECTORY_MODE: u16 = 0o777;
+pub(crate) const DIRECTORY_MODE: u16 = 0o777;
 const METADATA_CONCURRENCY_MAX: usize = 64;
 
 impl FileSystem {

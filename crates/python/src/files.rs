@@ -147,12 +147,14 @@ impl NativeFileSystem {
         .transpose()
     }
 
+    #[pyo3(signature = (conditions, updates, removed_trees, retries_conflicts = true))]
     fn replace_items(
         &self,
         py: Python<'_>,
         conditions: Vec<(ItemTuple, Option<u64>)>,
         updates: Vec<(ItemTuple, Option<Bound<'_, PyAny>>)>,
         removed_trees: Vec<Vec<u8>>,
+        retries_conflicts: bool,
     ) -> PyResult<u64> {
         let conditions = conditions.into_iter().map(|(item, epoch)| (import_item(item), epoch.map(Epoch)));
         let updates = updates
@@ -160,7 +162,13 @@ impl NativeFileSystem {
             .map(|(item, value)| Ok((import_item(item), value.as_ref().map(share_bytes).transpose()?)))
             .chain(removed_trees.into_iter().map(|path| Ok((TreeItem::Tree(path), None))))
             .collect::<PyResult<Vec<_>>>()?;
-        Ok(run_file_call(py, self.0.replace_items(&Vec::from_iter(conditions), &updates))?.0)
+        let conditions = Vec::from_iter(conditions);
+        let epoch = if retries_conflicts {
+            run_file_call(py, self.0.replace_items(&conditions, &updates))?
+        } else {
+            run_file_call(py, self.0.replace_items_once(&conditions, &updates))?
+        };
+        Ok(epoch.0)
     }
 
     fn create_directory(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {
