@@ -95,7 +95,8 @@ class _TreeBuilder:
                 if isinstance(name, bytes):
                     raise InvalidArgumentError("its name is not UTF-8")
                 children[name] = source[name]
-                self._record_linked_file(source.file, children[name].file)
+                if children[name].id.fileno != source.id.fileno:
+                    self._record_linked_file(source.file, children[name].file)
         datasets = {name: child for name, child in children.items() if isinstance(child, h5py.Dataset)}
         self.is_netcdf = self.is_netcdf or any(map(_has_netcdf_attributes, [source, *datasets.values()]))
         self._add_dimensions(path, {name: dataset for name, dataset in datasets.items() if _is_scale(dataset)})
@@ -131,13 +132,13 @@ class _TreeBuilder:
             dimension = Dimension(length=0 if is_unlimited else scale.shape[0], is_unlimited=is_unlimited)
             self.tree.groups[group_path].dimensions[name] = dimension
             self._scale_lengths[path] = scale.shape[0]
-            self._paths_by_scale[scale] = self._paths_by_dimension_id[dimension_ids[name]] = path
+            self._paths_by_scale[scale.id] = self._paths_by_dimension_id[dimension_ids[name]] = path
 
     def assign_dimensions(self) -> None:
         for group_path, dataset, array in self._datasets:
-            for axis, length in enumerate(array.shape):
-                required = Dimension(length=length, is_unlimited=axis < dataset.ndim and dataset.maxshape[axis] is None)
-                path = self._find_scale_path(dataset, axis)
+            shape_max, scale_paths = dataset.maxshape, self._find_scale_paths(dataset, len(array.shape))
+            for axis, (length, path) in enumerate(zip(array.shape, scale_paths, strict=True)):
+                required = Dimension(length=length, is_unlimited=axis < len(shape_max) and shape_max[axis] is None)
                 if path is None or not self._is_usable(path, group_path, required):
                     path = self._select_anonymous_dimension(group_path, required, array.dimension_paths)
                 dimension = self._get_dimension(path)
@@ -150,14 +151,20 @@ class _TreeBuilder:
         group_path, _, name = path.rpartition("/")
         return self.tree.groups[group_path].dimensions[name]
 
-    def _find_scale_path(self, dataset: Any, axis: int) -> str | None:
-        if dataset in self._paths_by_scale and axis == 0:
-            return self._paths_by_scale[dataset]
-        # A tool that copies a dataset without its scales leaves dangling references.
+    def _find_scale_paths(self, dataset: Any, axis_count: int) -> list[str | None]:
+        def find_path(axis: int) -> str | None:
+            if axis == 0 and dataset.id in self._paths_by_scale:
+                return self._paths_by_scale[dataset.id]
+            # A tool that copies a dataset without its scales leaves dangling references.
+            with contextlib.suppress(LookupError, ValueError, OSError, TypeError):
+                return self._paths_by_scale[h5py.h5r.dereference(references[axis][-1], dataset.id)]
+            dimension_ids = np.ravel(dataset.attrs.get("_Netcdf4Coordinates", []))
+            return self._paths_by_dimension_id.get(dimension_ids[axis]) if axis < len(dimension_ids) else None
+
+        references: Any = []
         with contextlib.suppress(LookupError, ValueError, OSError):
-            return self._paths_by_scale[dataset.file[dataset.attrs["DIMENSION_LIST"][axis][-1]]]
-        dimension_ids = np.ravel(dataset.attrs.get("_Netcdf4Coordinates", []))
-        return self._paths_by_dimension_id.get(dimension_ids[axis]) if axis < len(dimension_ids) else None
+            references = dataset.attrs["DIMENSION_LIST"]
+        return [*map(find_path, range(axis_count))]
 
     def _is_usable(self, path: str, group_path: str, required: Dimension) -> bool:
         is_unlimited = required["is_unlimited"] and self._get_dimension(path)["is_unlimited"]

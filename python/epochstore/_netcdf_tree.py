@@ -7,6 +7,7 @@ import math
 import os
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias, TypedDict
 
@@ -19,10 +20,11 @@ RawAttribute: TypeAlias = bytes | list[str | None] | NDArray[Any]
 Block: TypeAlias = tuple[Any, ...]
 """One slice per dimension, with its start and stop."""
 
-FileVersion: TypeAlias = tuple[int, int, int, int]
-"""A file's inode number, size, modification time and checksum."""
+FileVersion: TypeAlias = tuple[int, int, int, tuple[int, ...]]
+"""A file's inode number, size, modification time and the checksums of its parts."""
 
-_CHECKSUM_BLOCK_BYTES = 4 << 20
+_CHECKSUM_BLOCK_BYTES = 1 << 20
+_CHECKSUM_THREAD_COUNT = 8
 
 NETCDF_TYPE_CODES = ["", "i1", "S1", "i2", "i4", "f4", "f8", "u1", "u2", "u4", "i8", "u8", "O"]
 """NetCDF's atomic types. The index is the `nc_type`."""
@@ -122,10 +124,19 @@ class Member(NamedTuple):
 
 def read_descriptor_version(descriptor: int) -> FileVersion:
     """Read the whole file, because a write through a mapping or on another host may not have changed its time yet."""
-    status, checksum = os.fstat(descriptor), 0
-    for offset in range(0, status.st_size, _CHECKSUM_BLOCK_BYTES):
-        checksum = zlib.crc32(os.pread(descriptor, _CHECKSUM_BLOCK_BYTES, offset), checksum)
-    return status.st_ino, status.st_size, status.st_mtime_ns, checksum
+
+    def compute_checksum(offsets: range) -> int:
+        checksum, buffer = 0, memoryview(bytearray(_CHECKSUM_BLOCK_BYTES))
+        for offset in offsets:
+            checksum = zlib.crc32(buffer[: os.preadv(descriptor, [buffer], offset)], checksum)
+        return checksum
+
+    status = os.fstat(descriptor)
+    offsets = range(0, status.st_size, _CHECKSUM_BLOCK_BYTES)
+    bounds = [len(offsets) * index // _CHECKSUM_THREAD_COUNT for index in range(_CHECKSUM_THREAD_COUNT + 1)]
+    with ThreadPoolExecutor(_CHECKSUM_THREAD_COUNT) as threads:
+        checksums = threads.map(compute_checksum, [offsets[first:stop] for first, stop in itertools.pairwise(bounds)])
+    return status.st_ino, status.st_size, status.st_mtime_ns, tuple(checksums)
 
 
 def list_members(dtype: np.dtype[Any]) -> list[Member]:

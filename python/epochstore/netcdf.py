@@ -10,10 +10,10 @@ import contextlib
 import functools
 import os
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 import h5py
 
@@ -58,6 +58,8 @@ __all__ = ["ExportState", "export_cdf5", "export_netcdf", "import_netcdf"]
 BLOCK_BYTES_MAX = 32 << 20
 _DEFAULT_WORKER_COUNT_MAX = 8
 
+ResultT = TypeVar("ResultT")
+
 _Batch: TypeAlias = list[tuple[str, Block]]
 """Blocks, each with the name of its variable."""
 
@@ -77,9 +79,16 @@ def import_netcdf(
     this raises `ConditionFailedError`, unless `take_over` permits fencing that job.
     """
     path, worker_count = os.path.realpath(path), _resolve_worker_count(worker_count)
-    file_version = _read_file_version(path)
-    with translate_errors(f"cannot import {path}"), Worker() as first_worker:
-        plan, linked_versions = first_worker.call_function(_plan_import, path)
+    # Each worker reads the file's structure, so those that its length justifies do that at the same time.
+    early_worker_count = min(worker_count, max(1, os.path.getsize(path) // BLOCK_BYTES_MAX))
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(Worker()) for _ in range(early_worker_count)]
+        file_version = _read_file_version(path)
+        stack.enter_context(translate_errors(f"cannot import {path}"))
+        plans = _map_workers(lambda worker: worker.call_function(_plan_import, path), workers)
+        plan, linked_versions = plans[0]
+        if any(versions != linked_versions for _, versions in plans):
+            raise InvalidArgumentError("a linked file changed during the import")
         step = check_step(plan.step if step is None else step)
         batches = collections.deque(_iter_batches(plan))
         worker_count = min(worker_count, len(batches))
@@ -100,7 +109,8 @@ def import_netcdf(
                     )
             checkpoint.flush()
             if batches:
-                _import_batches(path, checkpoint, batches, first_worker, worker_count)
+                workers += [stack.enter_context(Worker()) for _ in range(worker_count - len(workers))]
+                _import_batches(path, checkpoint, batches, workers[:worker_count])
             if _read_file_version(path) != file_version:
                 raise InvalidArgumentError("the file changed during the import")
             for linked_path, version in linked_versions.items():
@@ -167,7 +177,7 @@ def _check_names(variables: Iterable[str] | None) -> list[str] | None:
 
 def _resolve_worker_count(worker_count: int | None) -> int:
     if worker_count is None:
-        return min(os.cpu_count() or 1, _DEFAULT_WORKER_COUNT_MAX)
+        return min(len(os.sched_getaffinity(0)), _DEFAULT_WORKER_COUNT_MAX)
     return check_integer("worker_count", worker_count, 1)
 
 
@@ -191,26 +201,32 @@ def _iter_batches(plan: CheckpointPlan) -> Iterator[_Batch]:
 
 
 def _import_batches(
-    path: str, checkpoint: CheckpointWriter, batches: collections.deque[_Batch], first_worker: Worker, worker_count: int
+    path: str, checkpoint: CheckpointWriter, batches: collections.deque[_Batch], workers: list[Worker]
 ) -> None:
-    def dispatch_batches(worker: Worker, batch: _Batch) -> None:
+    def dispatch_batches(worker: Worker) -> None:
+        batch = first_batches[worker]
         while True:
             worker.call_function(_import_batch, path, checkpoint, batch)
             try:
                 batch = batches.popleft()
             except IndexError:
+                worker.kill_process()
                 return
 
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(worker_count) as threads:
-        workers = [first_worker, *(stack.enter_context(Worker()) for _ in range(worker_count - 1))]
-        # The writer count includes every worker, so each needs a batch.
-        first_batches = [(worker, batches.popleft()) for worker in workers]
+    # The writer count includes every worker, so each needs a batch.
+    first_batches = {worker: batches.popleft() for worker in workers}
+    _map_workers(dispatch_batches, workers)
+
+
+def _map_workers(function: Callable[[Worker], ResultT], workers: list[Worker]) -> list[ResultT]:
+    """Call `function` for all `workers` at once. A failure or an interrupt ends them all."""
+    with ThreadPoolExecutor(len(workers)) as threads:
         try:
-            for future in as_completed([threads.submit(dispatch_batches, *arguments) for arguments in first_batches]):
-                future.result()
-        finally:
+            return [future.result() for future in as_completed([threads.submit(function, item) for item in workers])]
+        except BaseException:
             for worker in workers:
                 worker.kill_process()
+            raise
 
 
 # The functions below run in worker processes.

@@ -15,7 +15,7 @@ import zarr
 from zarr.abc.store import SuffixByteRequest
 from zarr.core.buffer import cpu
 from zarr.core.sync import sync
-from zarr.storage import FsspecStore, MemoryStore, StorePath
+from zarr.storage import FsspecStore, MemoryStore, StorePath, WrapperStore
 
 import epochstore
 from epochstore import _zarr_shapes, _zarr_transactions, zarr_store
@@ -187,6 +187,19 @@ def test_access_to_a_boundary_chunk_keeps_the_values_of_a_live_append(source: An
     sync(append.commit_shapes(mock.AsyncMock()))
     expected_values = np.where(VALUES[4, 2] == VALUES, 0, VALUES)
     np.testing.assert_array_equal(zarr.open_array(source, path="g/a")[:], expected_values)
+
+
+def test_wrapper_receives_no_outer_elements_from_a_read_of_the_array(source: Any) -> None:
+    class MirroringStore(WrapperStore[Any]):
+        async def get(self, key: str, *arguments: Any, **options: Any) -> Any:
+            if (value := await super().get(key, *arguments, **options)) is not None:
+                values[key] = value
+            return value
+
+    values: dict[str, Any] = {}
+    interrupt_shrink(source)
+    zarr.open_array(MirroringStore(source), path="g/a")[:]
+    check_growth(values)
 
 
 def test_read_repeats_if_the_array_grows_before_its_document_is_read(source: Any) -> None:
