@@ -316,7 +316,7 @@ async def _set_selection(original: Method, array: AsyncArray[Any], indexer: Any,
             async with finish_writes_on_error():
                 with set_context(current_assignment, assignment):
                     await original(array, indexer, value, **options)
-                await assignment.commit_updates()
+                    await assignment.commit_updates()
             return
         except ConditionFailedError:
             # Only a concurrent shrink that has kept the selection repeats the assignment.

@@ -75,6 +75,10 @@ class ConditionalStore(Store):
         """
 
     @abstractmethod
+    def _update_blob(self, key: str, data: memoryview | None, condition: Condition | None) -> None:
+        """Set `key` to `data`, or delete it for `None`, as part of the current transaction or assignment."""
+
+    @abstractmethod
     def _finish_deletions(self, path: str) -> None:
         """Prepare a write in the directory `path`: remove each deletion marker that encloses it, or raise."""
 

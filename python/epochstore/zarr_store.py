@@ -141,7 +141,7 @@ class ZarrStore(ConditionalStore):
     def set_sync(self, key: str, value: Buffer) -> None:
         """Like `set`, for synchronous callers."""
         with self._finish_update(key) as condition:
-            self._update_blob(key, value, condition)
+            self._update_blob(key, _view_bytes(value), condition)
 
     def delete_sync(self, key: str) -> None:
         """Like `delete`, for synchronous callers."""
@@ -179,7 +179,7 @@ class ZarrStore(ConditionalStore):
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         if find_transaction(self) is None or not await self.exists(key):
             with contextlib.suppress(ConditionFailedError):
-                await asyncio.to_thread(self._update_blob, key, value, Condition(expected_epoch=None))
+                await asyncio.to_thread(self._update_blob, key, _view_bytes(value), Condition(expected_epoch=None))
 
     async def delete(self, key: str) -> None:
         await self._update_key(key, None)
@@ -322,15 +322,13 @@ class ZarrStore(ConditionalStore):
             assignment = current_assignment.get()
             is_small = value is None or len(value) <= BATCHED_CHUNK_BYTES_MAX
             # A wrapper, such as a cache, would take the return for a commit.
-            if assignment and assignment.store is self and is_small and not condition and is_direct_access(self, key):
-                await assignment.add_update(key, _view_bytes(value))
+            if assignment and assignment.store is self and is_small and is_direct_access(self, key):
+                await assignment.add_update(key, _view_bytes(value), condition)
             else:
-                await asyncio.to_thread(self._update_blob, key, value, condition)
+                await asyncio.to_thread(self._update_blob, key, _view_bytes(value), condition)
 
-    def _update_blob(self, key: str, value: Buffer | None, condition: Condition | None) -> None:
-        """Set `key` to `value`, or delete it for `None`."""
+    def _update_blob(self, key: str, data: memoryview | None, condition: Condition | None) -> None:
         self._check_writable()
-        data = _view_bytes(value)
         conditions = {} if condition is None else {key: condition.expected_epoch}
         if transaction := find_transaction(self):
             if condition is not None:

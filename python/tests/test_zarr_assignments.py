@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -76,6 +77,24 @@ def test_only_a_conflict_divides_a_batch(target: Any, error_type: type[Exception
         else:
             array[:] = VALUES
     np.testing.assert_array_equal(array[:], VALUES * (error_type is epochstore.ConditionFailedError))
+
+
+@pytest.mark.parametrize("has_conflict", [False, True])
+def test_batched_update_of_part_of_a_chunk_keeps_its_condition(target: Any, has_conflict: bool) -> None:
+    def commit_blobs(store: Any, conditions: Any, updates: Any, retries_conflicts: bool = True) -> int:
+        if has_conflict and not retries_conflicts and "c/8" in updates:
+            with ThreadPoolExecutor(1) as threads:
+                threads.submit(array.__setitem__, np.s_[16:18], 7).result()
+        return original(store, conditions, updates)
+
+    array, original = zarr.create_array(target, data=np.ones(18, "i4"), chunks=(2,)), ZarrStore._commit_blobs
+    with (
+        zarr.config.set({"async.concurrency": 1}),
+        mock.patch.object(ZarrStore, "_commit_blobs", commit_blobs),
+        pytest.raises(epochstore.ConditionFailedError, match="'c/8'") if has_conflict else contextlib.nullcontext(),
+    ):
+        array[:17] = 2
+    assert array[:].tolist() == [2] * 16 + ([7, 7] if has_conflict else [2, 1])
 
 
 def test_concurrent_batches_share_directories_and_chunks(run: epochstore.Run) -> None:

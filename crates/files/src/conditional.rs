@@ -126,6 +126,10 @@ impl FileSystem {
     }
 
     async fn read_slice(&self, node: Node, select_range: impl Fn(usize) -> Range<usize>) -> Result<(usize, Bytes)> {
+        self.check_open(node, &node.describe(), false)?;
+        if let Some((length, bytes)) = self.read_short_slice(node, node.describe(), &select_range).await? {
+            return Ok((length, bytes.into()));
+        }
         let file = self.open_node(node, false).await?;
         let length = file.get_size().await? as usize;
         let (range, mut buffer) = (select_range(length), Vec::new());

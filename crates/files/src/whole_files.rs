@@ -1,5 +1,7 @@
 //! Reads and writes short files as a whole, with fewer requests than an open handle needs.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use epochstore_client::{Epoch, Error, ReadPosition};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,37 +13,58 @@ use crate::unfinished_resize::is_guarded_name;
 use crate::{FILE_BYTES_MAX, FileError, FileSystem, Node, Result, TreeItem};
 
 /// A longer file is read through a handle.
-const SHORT_FILE_BYTES_MAX: u64 = 4 << 20;
+const SHORT_FILE_BYTES_MAX: usize = 4 << 20;
 const READ_CONCURRENCY_MAX: usize = 32;
+
+fn ignore_stale_read<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+    match result {
+        Err(FileError::Removed(_) | FileError::Store(Error::EpochReclaimed { .. })) => Ok(None),
+        result => result,
+    }
+}
 
 impl FileSystem {
     /// Returns the node and the contents of the file at `path` at one epoch. After `None` the caller must open it instead,
     /// because it is long, has been replaced meanwhile, or that epoch has been reclaimed.
     pub async fn read_short_file(&self, path: &[u8]) -> Result<Option<(Node, Vec<u8>)>> {
-        let read = async {
+        let look_up_file = async {
             let (directory, name) = self.resolve_file_parent(path).await?;
             let node = self.look_up_entry(directory, name).await.map_err(|error| self.add_path(error, path))?;
             let label = format!("file {}", quote_name(name));
             self.check_open(node, &label, false).map_err(|error| self.add_path(error, path))?;
             self.check_unfinished_resize(directory, name, false).await?;
+            Ok(Some((node, label)))
+        };
+        let Some((node, label)) = ignore_stale_read(look_up_file.await)? else { return Ok(None) };
+        Ok(self.read_short_slice(node, label, |length| 0..length).await?.map(|(_, bytes)| (node, bytes)))
+    }
+
+    /// Returns the length of the file `node`, and the bytes that `select_range` selects for it, at one epoch. `None` is as
+    /// in [`Self::read_short_file`].
+    pub(crate) async fn read_short_slice(
+        &self,
+        node: Node,
+        label: String,
+        select_range: impl Fn(usize) -> Range<usize>,
+    ) -> Result<Option<(usize, Vec<u8>)>> {
+        let read = async {
             let record = self.read_record(node).await?;
             let size = self.find_size(node, record.clone(), Epoch::ZERO).await?;
-            if size.byte_count > SHORT_FILE_BYTES_MAX {
+            let range = select_range(size.byte_count as usize);
+            if range.len() > SHORT_FILE_BYTES_MAX {
                 return Ok(None);
             }
-            let mut buffer = vec![0; size.byte_count as usize];
+            let mut buffer = vec![0; range.len()];
             if !buffer.is_empty() {
                 let data = self.attach_data(node, label, record.value.chunk_bytes, FILE_BYTES_MAX, size.epoch)?;
-                let (selections, position) = ([(0..size.byte_count).into()], ReadPosition::Epoch(size.epoch));
+                let (selections, position) =
+                    ([(range.start as u64..range.end as u64).into()], ReadPosition::Epoch(size.epoch));
                 let result = data.read_into(&selections, &position, &mut buffer, &[0]).await;
                 result.map_err(|error| convert_data_error(&data, error))?;
             }
-            Ok(Some((node, buffer)))
+            Ok(Some((size.byte_count as usize, buffer)))
         };
-        match read.await {
-            Err(FileError::Removed(_) | FileError::Store(Error::EpochReclaimed { .. })) => Ok(None),
-            result => result,
-        }
+        ignore_stale_read(read.await)
     }
 
     /// Like [`Self::read_short_file`] for many paths at once. An error about a name also yields `None`.
