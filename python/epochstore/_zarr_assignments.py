@@ -23,6 +23,7 @@ class _Batch:
         self.updates: Updates = {}
         self.conditions: dict[str, Condition] = {}
         self.size = CommitSize(_BATCH_BYTES_MAX)
+        self.exit_stack = contextlib.ExitStack()
         self.commit_task: asyncio.Task[None] | None = None
 
 
@@ -34,27 +35,47 @@ class Assignment:
         # What each chunk write requires.
         self.conditions = conditions
         self._batch = _Batch()
-        self._commit_lock = asyncio.Lock()
+        self._last_task: asyncio.Task[None] | None = None
 
-    async def add_update(self, key: str, value: memoryview | None, condition: Condition | None) -> None:
+    async def add_update(
+        self, key: str, value: memoryview | None, condition: Condition | None, exit_stack: contextlib.ExitStack
+    ) -> None:
         """Buffer a write, or a deletion for `None`.
 
-        With `condition`, wait for its commit: a delay would invite conflicts, and stall other updates of the chunk.
+        With `condition`, its commit starts next, because a delay would invite conflicts. The callbacks of `exit_stack`,
+        which admit the chunk's next update, then run after that commit.
         """
-        self._batch.updates[key] = value
-        self._batch.size.add_update(key, 0 if value is None else value.nbytes)
+        batch = self._batch
+        batch.updates[key] = value
+        batch.size.add_update(key, 0 if value is None else value.nbytes)
         if condition is not None:
-            self._batch.conditions[key] = condition
-        if condition is not None or self._batch.size.is_full():
+            batch.conditions[key] = condition
+            batch.exit_stack.push(exit_stack.pop_all())
+            self._start_commit()
+        if batch.size.is_full():
             await self.commit_updates()
 
     async def commit_updates(self) -> None:
-        """Commit the buffered updates, together with those that arrive during the previous commit."""
-        batch = self._batch
-        async with self._commit_lock:
-            if batch.commit_task is None:
-                self._batch, batch.commit_task = _Batch(), asyncio.create_task(self._commit_batch(batch))
-            await batch.commit_task
+        """Wait until all updates so far are committed, or raise the first failure."""
+        await self._start_commit()
+
+    def _start_commit(self) -> asyncio.Task[None]:
+        """The current batch accepts further updates until the previous one is committed."""
+
+        async def commit_after(previous_task: asyncio.Task[None] | None) -> None:
+            with batch.exit_stack:
+                try:
+                    if previous_task is not None:
+                        await previous_task
+                finally:
+                    self._batch = _Batch()
+                await self._commit_batch(batch)
+
+        if (batch := self._batch).commit_task is None:
+            batch.commit_task = self._last_task = asyncio.create_task(commit_after(self._last_task))
+            # An assignment that has raised another exception does not await it.
+            batch.commit_task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return batch.commit_task
 
     async def _commit_batch(self, batch: _Batch) -> None:
         """After a conflict each chunk has its own commit, so that another writer cannot starve the batch."""

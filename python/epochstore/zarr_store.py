@@ -318,12 +318,12 @@ class ZarrStore(ConditionalStore):
         return finish_update(key, None if transaction is None else transaction.commit_stack)
 
     async def _update_key(self, key: str, value: Buffer | None) -> None:
-        with self._finish_update(key) as condition:
-            assignment = current_assignment.get()
+        with contextlib.ExitStack() as stack:
+            assignment, condition = current_assignment.get(), stack.enter_context(self._finish_update(key))
             is_small = value is None or len(value) <= BATCHED_CHUNK_BYTES_MAX
             # A wrapper, such as a cache, would take the return for a commit.
             if assignment and assignment.store is self and is_small and is_direct_access(self, key):
-                await assignment.add_update(key, _view_bytes(value), condition)
+                await assignment.add_update(key, _view_bytes(value), condition, stack)
             else:
                 await asyncio.to_thread(self._update_blob, key, _view_bytes(value), condition)
 

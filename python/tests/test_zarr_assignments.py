@@ -97,6 +97,17 @@ def test_batched_update_of_part_of_a_chunk_keeps_its_condition(target: Any, has_
     assert array[:].tolist() == [2] * 16 + ([7, 7] if has_conflict else [2, 1])
 
 
+def test_threads_update_parts_of_the_same_chunks_without_conflicts(target: Any) -> None:
+    def assign_column(index: int) -> None:
+        for value in (1, 2, 3):
+            array[:, index] = 10 * index + value
+
+    array = zarr.create_array(target, shape=(6, 3), dtype="i4", chunks=(1, 3))
+    with ThreadPoolExecutor(3) as threads:
+        [*threads.map(assign_column, range(3))]
+    assert array[:].tolist() == [[3, 13, 23]] * 6
+
+
 def test_concurrent_batches_share_directories_and_chunks(run: epochstore.Run) -> None:
     """Each writer has its own chunk and a common one in every directory."""
 
