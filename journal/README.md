@@ -155,6 +155,7 @@ current ones.
 - [zarr-atomic-deletion](zarr-atomic-deletion.md): one deciding commit, in place of guessing which keys are garbage.
 - [zarr-conditional-writes](zarr-conditional-writes.md): connecting Zarr's read to its write, so that no update is lost.
 - [exact-netcdf-conversion](exact-netcdf-conversion.md): imports and exports that are exact or refused.
+- [zarr-assignment-batches](zarr-assignment-batches.md): small chunks and their directories share commits.
 - [netcdf-export-in-parts](netcdf-export-in-parts.md): one CDF-5 file from many hosts, without a coordinator.
 - [xarray-whole-runs](xarray-whole-runs.md): stacking checkpoints lazily, and three designs for point series under Dask.
 - [array-replacement](array-replacement.md): an atomic `put` of any size, and reclaiming a killed one.

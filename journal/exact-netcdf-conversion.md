@@ -62,3 +62,15 @@ Seconds for 512 MiB of `float32`, as the range of three alternating runs:
 |---|---|---|---|---|
 | CDF-5 | 1.2 to 2.4 | 1.2 to 1.9 | 1.6 to 1.9 | 1.4 to 1.8 |
 | NetCDF-4, zlib level 1 | 2.2 to 3.0 | 1.6 to 2.0 | 8.9 to 9.4 | 1.8 to 3.0 |
+
+Later, an import started its workers before the first checksum and let them plan at the same time, checksummed in 8 threads, and read each `DIMENSION_LIST` once.
+The changes were measured together, with `bench/run interfaces` on 4 cores of a loaded host, in three alternating runs:
+
+| case | before, seconds | after | ratio to `nccopy` |
+|---|---|---|---|
+| import of 700 variables | 2.4 to 2.7 | 1.4 to 2.2 | 3.7 to 3.9 |
+| import of 600 MB | 2.1 to 2.6 | 1.5 to 2.1 | 2.6 to 3.6 |
+| export of 700 variables | 1.4 to 1.5 | 1.4 to 1.9 | 3.1 to 4.2 |
+| export of 600 MB | 1.4 to 1.5 | 1.2 to 1.6 | 1.9 to 2.4 |
+
+The target of 2 is missed. The command and its worker each start an interpreter with NumPy, which takes 0.26 s, and `nccopy` copies the 700 variables in 0.4 s.

@@ -25,11 +25,12 @@ Other file names cost a comparison; a write of a document costs one more read.
 **Copies of keys** never opened the flag: a URL's listing omits it, and a `ZarrStore` has none. (`cp -r ARRAY/*` missed it too, while its name began with a dot.)
 Now a store shows the keys as they will be after the clearing. It hides outer chunks from reads and listings, and encodes a boundary chunk again without its outer elements.
 The request that looks up a chunk also looks up the markers of its ancestors, so a read has no further round trip unless one exists. A listing has one more per page.
-Updates read the stored bytes, because they must keep a live append's values. So do partial reads of a shard, which would otherwise encode it once per inner chunk.
+Updates read the stored bytes, because they must keep a live append's values. So do partial reads of a shard, which would otherwise encode it once per inner chunk,
+and the methods of a `zarr.Array` on a store without a wrapper.
 A mapper has no codecs, so it refuses those chunks; Zarr 3 reads a mapper's arrays through the store.
 
 - Refusing `list` and `list_prefix` was rejected: recursion with `list_dir` and computed keys bypass it, and `nbytes_stored` would fail beside a live append.
-- Refusing boundary chunks in the store was rejected: without another wrapper, a store cannot tell an array's read from a copy's.
+- Refusing boundary chunks in the store was rejected: without another patch, a store cannot tell an asynchronous array's read from a copy's.
 
 **Not covered.** At the level of files, the flag is part of the array: a copy that names its files and excludes the flag is incomplete. It is listed as external, because
 it opens the boundary chunks as a reader does. Refusing only the outer chunks' files would not repair it, and would add a walk through the ancestors to every open of a numeric name. A copy that overlaps
