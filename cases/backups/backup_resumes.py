@@ -50,11 +50,11 @@ def check_behaviour(pool):
             lambda name=snapshot.name: team.delete_snapshot(name), epochstore.PermissionDeniedError
         )
         assert_true(refusal, f"the team has deleted {snapshot.name}")
-    source = pool.open_run(timeout=2)
     pool.kill_running_servers([3, 4, 5])
-    assert_true(
-        capture_refusal(lambda: source.create_backup(disk), epochstore.Error), "a backup succeeded in the outage"
-    )
+    # The outage lasts for the command's timeout of 30 s.
+    result = pool.run_command("backup", "create", "run", disk, check=False)
+    assert_true(is_command_refusal(result), f"an outage gave {result}")
+    assert_incomplete(pool, disk)
     assert_equal([backup.state for backup in epochstore.list_backups(disk)], ["incomplete"], "states during the outage")
     pool.start_servers()
     pool.run_command("wait", "--timeout", 120)
