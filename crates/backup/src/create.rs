@@ -99,7 +99,9 @@ impl BackupWriter<'_> {
         let snapshot = self.snapshots.create_snapshot().await?;
         let (epoch, restored_version) = (snapshot.epoch, self.get_restored_version());
         let is_run = Run::new_on_static_runtime(self.container.clone()).has_records(epoch).await?;
-        let base = previous.filter(|base| base.description.is_run == is_run).map(|base| Base {
+        // The snapshot may have waited for an accepted loss.
+        let can_continue = |base: &Description| (base.is_run, base.restored_version) == (is_run, restored_version);
+        let base = previous.filter(|base| can_continue(&base.description)).map(|base| Base {
             number: base.description.number,
             id: base.get_id(),
             epoch: base.description.epoch,
