@@ -47,8 +47,8 @@ struct RestoreRecord {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Stage {
     Deltas,
-    /// Lasts until after the renaming.
     Checkpoints,
+    /// Only the renaming follows.
     Complete,
 }
 
@@ -58,22 +58,18 @@ enum Stage {
 pub async fn restore_backup(set: &BackupSet, pool: &Pool, name: &str, options: RestoreOptions) -> Result<BackupInfo> {
     let chain = set.open_restorable_chain(options.number).await?;
     let backup = &chain[chain.len() - 1];
-    let container = open_destination(pool, name, backup, options.redundancy).await?;
+    let container = open_staging_container(pool, name, backup, options.redundancy).await?;
     let restore = Restore { set, container, chain: &chain, backup, options: build_transfer_options(options.progress) };
-    if restore.container.get_name() != name {
-        Box::pin(restore.fill_container()).await?;
-        pool.rename_container(restore.container.get_id(), name).await?;
+    match Box::pin(restore.fill_container()).await {
+        Err(Error::Fenced { .. }) => return Err(restore.report_other_process()),
+        result => result?,
     }
-    // From here on a repetition is refused, because applications may have changed the container.
-    let (object, record) = (restore.container.open_restore_object(), restore.build_record(Stage::Complete));
-    match object.put(RECORD_KEY, RECORD_KEY, encode_versioned(&record)).await {
-        Ok(_) | Err(Error::NoSpace(_)) => Ok(backup.build_info()),
-        Err(error) => Err(error.mark_possibly_applied()),
-    }
+    pool.rename_container(restore.container.get_id(), name).await?;
+    Ok(backup.build_info())
 }
 
-/// Returns the staging container, or the container `name` if an interrupted restore of `backup` has just renamed it.
-async fn open_destination(
+/// It refuses an existing container `name` even if that has been restored from `backup`, because it may have changed since.
+async fn open_staging_container(
     pool: &Pool,
     name: &str,
     backup: &Backup,
@@ -81,31 +77,29 @@ async fn open_destination(
 ) -> Result<Container> {
     let (prefix, source_options) = (format!("{name}{STAGING_INFIX}"), backup.description.options);
     let staging_name = format!("{prefix}{:.8}", backup.get_id().to_string());
-    let mut staging = None;
-    for record in pool.list_containers().await? {
-        if record.name == name {
-            let container = Container::from_record(pool, &record);
-            let stored = load_record(&container).await?.filter(|stored| stored.value.backup == backup.get_id());
-            return match stored.map(|stored| stored.value.stage) {
-                Some(Stage::Checkpoints) => Ok(container),
-                stage => Err(Error::AlreadyExists(format!(
-                    "container {name:?}{}; a restore creates its container, so delete it or choose another name",
-                    if stage.is_some() { ", which has been restored from this backup" } else { "" }
-                ))),
-            };
-        } else if record.name == staging_name {
-            // An earlier process may rename it before a lookup by name.
-            staging = Some(Container::from_record(pool, &record));
-        } else if record.name.starts_with(&prefix) {
+    // In this order, a container that an earlier process renames meanwhile is found under one of its names.
+    let records = pool.list_containers().await?;
+    match pool.open_container(name).await {
+        Ok(container) => {
+            let is_restored =
+                load_record(&container).await?.is_some_and(|stored| stored.value.backup == backup.get_id());
             return Err(Error::AlreadyExists(format!(
-                "container {:?} is an unfinished restore of another backup; select that with --number, or delete the container",
-                record.name
+                "container {name:?}{}; a restore creates its container, so delete it or choose another name",
+                if is_restored { ", which has been restored from this backup" } else { "" }
             )));
         }
+        Err(Error::NotFound(_)) => {}
+        Err(error) => return Err(error),
+    }
+    if let Some(other) = records.iter().find(|record| record.name.starts_with(&prefix) && record.name != staging_name) {
+        return Err(Error::AlreadyExists(format!(
+            "container {:?} is an unfinished restore of another backup; select that with --number, or delete the container",
+            other.name
+        )));
     }
     let options = ContainerOptions { redundancy: redundancy.unwrap_or(source_options.redundancy), ..source_options };
-    let container = match staging {
-        Some(container) => container,
+    let container = match records.iter().find(|record| record.name == staging_name) {
+        Some(record) => Container::from_record(pool, record),
         None => pool.open_or_create_container(&staging_name, options).await?,
     };
     match container.get_options().redundancy {
@@ -135,30 +129,51 @@ impl Restore<'_> {
         let stored = load_record(&self.container).await?;
         let record = stored.as_ref().map_or(self.build_record(Stage::Deltas), |stored| stored.value);
         self.verify_record(record)?;
-        match record.stage {
-            Stage::Deltas => match self.store_deltas(record, stored.map(|stored| stored.epoch)).await {
-                Err(Error::ConditionFailed(_) | Error::Fenced { .. }) => return Err(self.report_other_process()),
-                result => result?,
-            },
-            Stage::Checkpoints => {}
-            Stage::Complete => return Err(self.report_other_process()),
-        }
-        // Their snapshots then have the arrays, values and files too, so a rollback to one removes none of those.
-        let (run, mut ids) = (Run::new_on_static_runtime(self.container.clone()), RestoredIds::default());
-        for checkpoint in &self.backup.description.checkpoints {
-            let directory = self.set.locate_checkpoint(checkpoint.id.serial)?;
-            run.restore_checkpoint(&directory, checkpoint.is_pinned, &mut ids, &self.options).await?;
-        }
-        // Each import would apply it.
-        if let Some(keep_count) = self.backup.description.keep_count.clone() {
-            self.container.open_object(RUN_OBJECT)?.put(SETTINGS_DKEY, KEEP_COUNT_AKEY, keep_count).await?;
+        match stored {
+            Some(Versioned { epoch, .. }) if record.stage == Stage::Checkpoints => {
+                self.store_checkpoints(record, epoch).await?
+            }
+            Some(_) if record.stage == Stage::Complete => {}
+            stored => {
+                let epoch = match self.store_deltas(record, stored.map(|stored| stored.epoch)).await {
+                    Err(Error::ConditionFailed(_)) => return Err(self.report_other_process()),
+                    result => result?,
+                };
+                self.store_checkpoints(record, epoch).await?
+            }
         }
         self.container.get_pool().get_session().refresh_map().await?;
         self.verify_record(record)
     }
 
-    /// `record_epoch` is that of the stored record, if there is one.
-    async fn store_deltas(&self, record: RestoreRecord, record_epoch: Option<Epoch>) -> Result<()> {
+    /// Their snapshots have the arrays, values and files too, so a rollback to one removes none of those.
+    async fn store_checkpoints(&self, record: RestoreRecord, record_epoch: Epoch) -> Result<()> {
+        let (container, description) = (&self.container, &self.backup.description);
+        let (run, mut ids) = (Run::new_on_static_runtime(container.clone()), RestoredIds::default());
+        for checkpoint in &description.checkpoints {
+            // After another process has finished, an import would bring back a checkpoint that a user has deleted.
+            if load_record(container).await?.is_none_or(|stored| stored.epoch != record_epoch) {
+                return Err(self.report_other_process());
+            }
+            let directory = self.set.locate_checkpoint(checkpoint.id.serial)?;
+            run.restore_checkpoint(&directory, checkpoint.is_pinned, &mut ids, &self.options).await?;
+        }
+        let (object, mut batch) = (&container.open_restore_object(), container.begin_batch());
+        let next_record = RestoreRecord { stage: Stage::Complete, ..record };
+        batch.require_value(object, RECORD_KEY, RECORD_KEY, Some(record_epoch))?;
+        batch.put_value(object, RECORD_KEY, RECORD_KEY, encode_versioned(&next_record))?;
+        // Each import would apply it.
+        if let Some(keep_count) = description.keep_count.clone() {
+            batch.put_value(&container.open_object(RUN_OBJECT)?, SETTINGS_DKEY, KEEP_COUNT_AKEY, keep_count)?;
+        }
+        match batch.commit().await {
+            Err(Error::ConditionFailed(_)) => Err(self.report_other_process()),
+            result => result.map(drop),
+        }
+    }
+
+    /// `record_epoch` is that of the stored record, if there is one. Returns that of the next stage's record.
+    async fn store_deltas(&self, record: RestoreRecord, record_epoch: Option<Epoch>) -> Result<Epoch> {
         let object = self.container.open_restore_object();
         let record_epoch = object.put_if(RECORD_KEY, RECORD_KEY, record_epoch, encode_versioned(&record)).await?;
         let container = self.container.with_fence_token(record_epoch.0);
@@ -188,7 +203,7 @@ impl Restore<'_> {
         batch.require_value(object, RECORD_KEY, RECORD_KEY, Some(record_epoch))?;
         batch.put_value(object, RECORD_KEY, RECORD_KEY, encode_versioned(&next_record))?;
         batch.punch_dkey(object, FILES_DKEY)?;
-        batch.commit().await.map(drop)
+        batch.commit().await
     }
 
     fn build_record(&self, stage: Stage) -> RestoreRecord {
