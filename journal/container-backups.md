@@ -65,3 +65,18 @@ timed by itself. Each file still needs a lookup of its own, because `Query::Exte
 
 Page faults of fresh record buffers were about a fifth of a restore's profile, so the archive's reader reuses them. In three alternating runs of a checkpoint of 1 GiB, an import took
 1.03 to 1.14 CPU s before and 0.94 to 1.10 after, which is within the noise. An export took 1.04 to 1.29. The earlier 1.5 to 1.7 were those of the dev profile.
+
+## What an independent test found
+
+Seeded sequences of changes (`python/tests/test_backup_sequences.py`) found no difference between a restore and its source. These errors were at the boundaries:
+
+| error | cause | correction |
+|---|---|---|
+| A backup that had waited for an accepted loss verified, but its restore had 15 of 200 values that the container had lost. | It chose its base before its snapshot, which is the step that waits. | It compares the base's last loss again after the snapshot. |
+| The arrays `attempt/notes` and `attempt/1/log` of a run were omitted. | The exclusion took the whole prefix, which no run reserves. | Only names with an attempt's serial number are omitted. |
+| A repeated restore succeeded without restoring anything, after a rollback to a restored checkpoint. | It took the record in that snapshot for a process that was killed after the renaming. | The record is complete before the renaming, and an existing container is always refused. |
+| A restore that was suspended among the checkpoints later brought back a deleted one, and reset the retention. | Only the deltas were fenced. | It checks the record before each import, and the retention's commit requires it. |
+| `prune` failed with a higher count than its previous run. | It took a pruned base for a damaged backup. | Such a backup stays, and does not count. |
+
+The check before an import is no fence. A process that is suspended within the next few requests can still bring back that one checkpoint, if a user
+deletes it before any job has written to the run. A fence would make every later `checkpoint import` need `--take-over`.

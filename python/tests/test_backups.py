@@ -270,3 +270,59 @@ def test_a_foreign_or_linked_directory_is_refused(
     with pytest.raises(epochstore.DataUnreadableError, match=path.name):
         run.pool.restore_backup(path.parent, name)
     assert not any(other.startswith(name) for other in run.pool.list_containers())
+
+
+def test_pruning_accepts_a_higher_count_than_before(run: epochstore.Run, tmp_path: Path) -> None:
+    run.set_retention(1)
+    for step in range(1, 4):
+        write_step(run, step, field=np.arange(3))
+        run.create_backup(tmp_path)
+    assert len(epochstore.prune_backups(tmp_path, 1)) == 2
+    assert epochstore.prune_backups(tmp_path, 14) == []
+    assert epochstore.verify_backup(tmp_path).checkpoint_steps == [3]
+
+
+def test_pruning_does_not_count_a_backup_without_its_checkpoint(run: epochstore.Run, tmp_path: Path) -> None:
+    run.set_retention(1)
+    for step in range(1, 5):
+        write_step(run, step, field=np.arange(3))
+        run.create_backup(tmp_path, full=True)
+    checkpoints = sorted(tmp_path.glob("checkpoint-*"))
+    shutil.rmtree(checkpoints[2])
+    assert epochstore.prune_backups(tmp_path, 2) == [tmp_path / "backup-000001", checkpoints[0]]
+    assert [epochstore.verify_backup(tmp_path, number).checkpoint_steps for number in [2, 4]] == [[2], [4]]
+    shutil.rmtree(checkpoints[3])
+    with pytest.raises(epochstore.NotFoundError, match=checkpoints[3].name):
+        epochstore.prune_backups(tmp_path, 1)
+
+
+def test_a_restore_is_refused_after_a_rollback_of_its_container(
+    pool: epochstore.Pool, backups: Path, name: str
+) -> None:
+    restored = restore_container(pool, backups, name)
+    restored.roll_back(restored.list_snapshots()[0].name)
+    restored.delete_array("first")
+    with pytest.raises(epochstore.AlreadyExistsError, match=name):
+        restore_container(pool, backups, name)
+
+
+def test_a_run_keeps_the_arrays_that_no_attempt_owns(run: epochstore.Run, name: str, tmp_path: Path) -> None:
+    array_names = ["attempt/0123456789abcdef", "attempt/1/log", "attempt/notes"]
+    for array_name in array_names:
+        run.open_array(array_name, create=True).write(0, array_name.encode())
+    write_step(run, 1, field=np.arange(3))
+    run.create_backup(tmp_path)
+    restored = restore_container(run.pool, tmp_path, name)
+    assert [restored.open_array(other).read().value.decode() for other in restored.list_arrays()] == array_names
+
+
+def test_an_empty_name_is_refused_before_the_copy(pool: epochstore.Pool, backups: Path) -> None:
+    with pytest.raises(epochstore.InvalidArgumentError, match="got 0"):
+        pool.restore_backup(backups, "")
+    assert not any(other.startswith(".restoring-") for other in pool.list_containers())
+
+
+def test_a_value_beyond_the_limit_is_refused_by_its_key(run: epochstore.Run, tmp_path: Path) -> None:
+    run.open_object(1).put("large", "value", bytes((256 << 20) - 1))
+    with pytest.raises(epochstore.InvalidArgumentError, match=r"large.*value.*unfinished backup"):
+        run.create_backup(tmp_path)

@@ -18,6 +18,8 @@ pub(crate) const SET_KIND: &str = "backup set";
 pub(crate) const BACKUP_KIND: &str = "backup";
 /// The first byte of descriptions and keys.
 const FORMAT_VERSION: u8 = 1;
+/// A large value has a record of its own, which also contains its key.
+const VALUE_BYTES_MAX: usize = RECORD_BYTES_MAX - (1 << 20);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Description {
@@ -96,9 +98,10 @@ pub(crate) fn build_record(batch: DeltaBatch, file_tree: ObjectId) -> Result<Rec
             }
             stored => stored.map(|stored| stored.value),
         };
-        if let Some(value) = value.as_ref().filter(|value| value.len() >= RECORD_BYTES_MAX) {
+        if let Some(value) = value.as_ref().filter(|value| value.len() > VALUE_BYTES_MAX) {
             return Err(Error::InvalidArgument(format!(
-                "the value at dkey={:?} akey={:?} of object {} has {} bytes; a backup needs fewer than {RECORD_BYTES_MAX}",
+                "the value at dkey={:?} akey={:?} of object {} has {} bytes, and a backup takes at most \
+                 {VALUE_BYTES_MAX}; remove the value, and the directory of the unfinished backup",
                 key.dkey,
                 key.akey,
                 key.object,

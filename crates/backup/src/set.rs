@@ -118,10 +118,8 @@ impl BackupSet {
         let mut infos = Vec::new();
         for number in self.list_numbers()? {
             let Some(backup) = self.find_backup(number).await? else { continue };
-            let (mut info, mut checkpoints) = (backup.build_info(), backup.description.checkpoints.iter());
-            if backup.is_complete
-                && !checkpoints.all(|checkpoint| is_complete(self.locate_checkpoint(checkpoint.id.serial)))
-            {
+            let mut info = backup.build_info();
+            if self.is_pruned(&backup) {
                 info.state = BackupState::Pruned;
             }
             infos.push(info);
@@ -155,7 +153,10 @@ impl BackupSet {
         let numbers = self.list_numbers()?;
         for &number in numbers.iter().rev() {
             let Some(backup) = self.find_backup(number).await? else { continue };
-            if backup.is_complete {
+            if complete_count > 0 && self.is_pruned(&backup) {
+                // It does not count, and stays restorable if its checkpoint is copied back.
+                kept_numbers.extend(self.open_chain(number).await?.iter().map(|backup| backup.description.number));
+            } else if backup.is_complete {
                 // Older backups must not be removed in favour of one that lacks a file.
                 let chain = self.open_restorable_chain(Some(number)).await?;
                 kept_numbers.extend(chain.iter().map(|backup| backup.description.number));
@@ -275,6 +276,11 @@ impl BackupSet {
             check_archive(&self.locate_checkpoint(checkpoint.id.serial)?, checkpoint.id).await?;
         }
         Ok(chain)
+    }
+
+    fn is_pruned(&self, backup: &Backup) -> bool {
+        let mut serials = backup.description.checkpoints.iter().map(|checkpoint| checkpoint.id.serial);
+        backup.is_complete && !serials.all(|serial| is_complete(self.locate_checkpoint(serial)))
     }
 
     fn list_entries<T: FromStr + Ord + Copy>(&self, prefix: &str, format_name: fn(T) -> String) -> Result<BTreeSet<T>> {

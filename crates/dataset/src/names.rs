@@ -16,6 +16,14 @@ pub(crate) const INCREMENTAL_PREFIX: &str = "incremental/";
 /// The prefix of the arrays of disk formats 1 and 2, each of which is a variable of one attempt.
 pub(crate) const ATTEMPT_PREFIX: &str = "attempt/";
 
+/// Returns whether the array `name` belongs to an attempt or an incremental variable.
+pub(crate) fn is_run_array(name: &[u8]) -> bool {
+    match name.strip_prefix(ATTEMPT_PREFIX.as_bytes()).and_then(|rest| rest.split_first_chunk::<16>()) {
+        Some((serial, [b'/', ..])) => serial.iter().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f')),
+        _ => name.starts_with(INCREMENTAL_PREFIX.as_bytes()),
+    }
+}
+
 /// Identifies one attempt to write a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct AttemptId {

@@ -30,7 +30,9 @@ const ENTRY_BYTES: u64 = 48;
 pub struct DeltaExclusions {
     /// Selects objects.
     pub is_excluded_object: fn(ObjectId) -> bool,
-    /// Selects arrays by the start of their names.
+    /// Selects arrays by their names.
+    pub is_excluded_array: fn(&[u8]) -> bool,
+    /// Each of those names starts with one of these, so that the other arrays need no listing.
     pub array_prefixes: &'static [&'static str],
 }
 
@@ -75,7 +77,7 @@ type LocatedValue = (ValueKey, Option<VersionedValue>);
 
 impl DeltaExclusions {
     /// Omits nothing that an application can read.
-    pub const NONE: Self = Self { is_excluded_object: |_| false, array_prefixes: &[] };
+    pub const NONE: Self = Self { is_excluded_object: |_| false, is_excluded_array: |_| false, array_prefixes: &[] };
 }
 
 impl DeltaSlice {
@@ -96,7 +98,8 @@ impl DeltaReader {
         let mut excluded_arrays = BTreeSet::new();
         for prefix in exclusions.array_prefixes {
             let arrays = container.list_arrays(prefix, &ReadPosition::Epoch(epoch)).await?.value;
-            excluded_arrays.extend(arrays.iter().map(|array| array.get_object()));
+            let arrays = arrays.iter().filter(|array| (exclusions.is_excluded_array)(array.get_name().as_bytes()));
+            excluded_arrays.extend(arrays.map(|array| array.get_object()));
         }
         Ok(Self { container: container.clone(), base, epoch, exclusions, excluded_arrays: excluded_arrays.into() })
     }
@@ -154,8 +157,7 @@ impl DeltaReader {
         match change {
             Change::Region(object, _) => self.excluded_arrays.contains(object),
             Change::Value(ValueKey { object: DIRECTORY_OBJECT, dkey, akey }) => {
-                dkey[..] == [STAGING_DKEY]
-                    || self.exclusions.array_prefixes.iter().any(|prefix| akey.starts_with(prefix.as_bytes()))
+                dkey[..] == [STAGING_DKEY] || (self.exclusions.is_excluded_array)(akey)
             }
             Change::Value(ValueKey { object: ROLLBACK_OBJECT | RESTORE_OBJECT, .. }) => true,
             Change::Value(key) => (self.exclusions.is_excluded_object)(key.object),

@@ -12,7 +12,7 @@ use super::contents::Description;
 use super::source::Source;
 use super::{Import, TransferOptions, open_archive};
 use crate::format::is_data_object;
-use crate::names::{ATTEMPT_PREFIX, AttemptId, INCREMENTAL_PREFIX};
+use crate::names::{ATTEMPT_PREFIX, AttemptId, INCREMENTAL_PREFIX, is_run_array};
 use crate::record::open_run_object;
 use crate::{CheckpointReader, Run};
 
@@ -31,6 +31,7 @@ impl Run {
     /// The values and arrays that belong to a run's attempts and checkpoints.
     pub const OWN_DATA: DeltaExclusions = DeltaExclusions {
         is_excluded_object: |object| object == RUN_OBJECT || is_data_object(object),
+        is_excluded_array: is_run_array,
         array_prefixes: &[INCREMENTAL_PREFIX, ATTEMPT_PREFIX],
     };
 
