@@ -169,6 +169,7 @@ current ones.
 - [mount-node-ids](mount-node-ids.md): other hosts' renames, `..` and the kernel's cache of names.
 - [mount](mount.md): committing each write, keeping the kernel's zero padding out of reads, and signals.
 - [mount-write-back](mount-write-back.md): close-to-open consistency, and lost writes that programs ignore.
+- [file-metadata-requests](file-metadata-requests.md): the requests per small file on a default mount and through fsspec.
 - [file-byte-cache](file-byte-cache.md): caching short reads without a leased epoch.
 - [boxes-and-runs](boxes-and-runs.md): gets and coverage without work per element or per pair of boxes.
 - [overwritten-units](overwritten-units.md): which equal streams a commit drops, and who frees overwritten units.

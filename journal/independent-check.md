@@ -116,7 +116,7 @@ anyway.
 ### Review
 
 A model-labelled review read the changes to the product from `a4dc0e08` to `6fcd3ff`: links and witnesses, partitions in
-clients, rollback, reads, rebuild, relays, staging, pacing and socket reading. Its author wrote none of them. It found nothing
+clients, rollback, reads, rebuild, relays, staging, pacing and socket reading. That model had written none of them. It found nothing
 that loses data or returns wrong bytes, and this:
 
 | finding | cause | change |
@@ -124,7 +124,7 @@ that loses data or returns wrong bytes, and this:
 | With one old disk, an intact witness and both other replicas down, a group refused to serve, and advised deleting snapshots whose data the witness had. | The newest snapshot was compared with the old log before the witness had continued it. The existing test had no snapshot. | The comparison follows the continuation. A test tries 1,295 combinations of six states of the four replicas, and failed before the change. Another requires that an old witness is still refused. |
 | The protocol's limits omitted that an intact witness cannot serve when the three other replicas are down or have lost the state. | This takes three failures. | documented |
 
-That change was written by the reviewer, and had no second review. The checks of the audit are unchanged.
+That change had no review. The checks of the audit are unchanged.
 
 The audit did not reach a linked failover before: with a million extents over the default 132 groups, the servers logged none.
 `--large-index` therefore also uses one group per server.
@@ -183,7 +183,7 @@ the servers) and `epochstore check` with seeds 901 and 902 (109,196 operations) 
 
 The runs above found no wrong byte, yet ordinary programs lost checkpoints. The audit had one kind of failed rank, slabs of
 three variables, random steps with explicit bases, and no rollback. [guarantees.md](../docs/use/guarantees.md) lists what it
-checks now. The author of this extension wrote none of the product, but read parts of `crates/dataset`.
+checks now. The model that wrote this extension had written none of the product, but had read parts of `crates/dataset`.
 
 | question | chosen | rejected, and why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry per bug: its cause, the fixes tried, and its tests. Models found these, as testers or by reading.
+One entry per bug: its cause, the fixes tried, and its tests. Models found these, in tests or by reading.
 
 ## checkpoints
 

@@ -1,6 +1,6 @@
 # Repeated rollbacks kept an abort from returning
 
-**Found** by a model, as a tester. Beside a loop of rollbacks, `abort` with a timeout of 3 s was still pending after 25 s.
+**Found** by a model, in a test. Beside a loop of rollbacks, `abort` with a timeout of 3 s was still pending after 25 s.
 
 **Cause.** A rollback can restore an attempt's data, so the removal starts again if the attempt's record has changed. That loop had no timeout.
 

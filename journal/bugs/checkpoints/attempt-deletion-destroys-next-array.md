@@ -1,6 +1,6 @@
 # The deletion of an attempt removed the next attempt's arrays
 
-**Found by** a model, as a tester. The deletion of an open attempt was suspended, and the attempt committed. The deletion resumed between two ranks' puts
+**Found by** a model, in a test. The deletion of an open attempt was suspended, and the attempt committed. The deletion resumed between two ranks' puts
 of the next attempt's new incremental variable, which committed `[0, 7]` instead of `[7, 7]`.
 
 **Cause.** The deletion's token passes the fence of the attempt's own commit. It relied on the next beginning to raise the fence, which does not happen

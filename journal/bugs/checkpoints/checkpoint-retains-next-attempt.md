@@ -1,6 +1,6 @@
 # A checkpoint kept the data of the next attempt
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** What an attempt wrote during the previous background commit was never freed. With a quota for two
 checkpoints, every later job got `NoSpace`.

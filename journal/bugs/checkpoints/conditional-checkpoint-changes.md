@@ -1,6 +1,6 @@
 # Pins, deletions and retention acted on an old listing
 
-Found by a model, as a reviewer and as a tester.
+Found by a model, in a review and in a test.
 
 **Symptom.** A pin or unpin that raced with a deletion brought the checkpoint back. Retention deleted a checkpoint that
 a reader had just opened.

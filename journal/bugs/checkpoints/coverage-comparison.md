@@ -1,6 +1,6 @@
 # A commit was compared with the wrong checkpoints
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** With two concurrent commits and `keep_count=1`, a partial attempt committed and replaced the complete one.
 After a checkpoint had become unreadable, a complete attempt with ghost cells failed.

@@ -1,6 +1,6 @@
 # An attempt committed after its deletion
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A deletion by id succeeded during the commit, and the checkpoint stayed complete.
 

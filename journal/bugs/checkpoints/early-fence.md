@@ -1,6 +1,6 @@
 # An early expiry fence made unapplied commits ambiguous
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After a failover, a client's pause of 3 s and an `epochstore wait`, 27 of 96 puts failed with `OutcomeUnknown`.
 

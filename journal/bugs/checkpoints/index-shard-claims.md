@@ -1,6 +1,6 @@
 # A reader waited for a paused reader
 
-**Found by** a model, as a reviewer.
+**Found by** a model, in a review.
 
 **Symptom.** A get of a variable with a deferred directory took up to 2 s longer beside a paused reader.
 

@@ -1,6 +1,6 @@
 # Overwritten strings were kept
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** Twelve puts of one 8 MiB string variable stored 12.2 versions; now they store 1.2.
 

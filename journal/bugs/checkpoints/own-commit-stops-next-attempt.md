@@ -1,6 +1,6 @@
 # A job's own commit stopped its next attempt
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A beginning during a background commit failed with `Fenced`. After an outage right after a commit, every
 incremental define of the next attempt timed out.

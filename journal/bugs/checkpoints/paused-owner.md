@@ -1,6 +1,6 @@
 # A paused owner blocked lookups of variables
 
-Found by a model, as a tester, and by reading.
+Found by a model, in a test, and by reading.
 
 **Symptom.** Ranks waited 30 s and failed while the process that began the attempt was stopped after a define. A
 suspended rank failed on its resumption.

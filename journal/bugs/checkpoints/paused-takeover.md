@@ -1,6 +1,6 @@
 # A job that is paused in `begin_checkpoint` delayed other clients for 8 s
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** A server failed while a job raised its run's write fence, and that job was paused. In about 1 trial of 20, another client's `delete_checkpoint` took 7 to 8 s.
 

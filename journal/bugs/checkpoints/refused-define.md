@@ -1,6 +1,6 @@
 # A refused define had effects
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A refused list bound an incremental name to its definition, also for later jobs. Python committed a
 variable whose attributes were refused.

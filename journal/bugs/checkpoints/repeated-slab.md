@@ -1,6 +1,6 @@
 # A get left elements unread after a repeated put
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A get succeeded and left scattered elements of its buffer unwritten, if other ranks had put one slab twice.
 

@@ -1,6 +1,6 @@
 # Resumed retention deleted the last checkpoint
 
-**Found by** a model, as a tester. A job that keeps one checkpoint was suspended during its retention, and an operator deleted the latest checkpoint.
+**Found by** a model, in a test. A job that keeps one checkpoint was suspended during its retention, and an operator deleted the latest checkpoint.
 The job resumed, and deleted the only remaining one.
 
 **Cause.** The pool service [checked pins and readers](conditional-checkpoint-changes.md), but only the client's old listing showed that newer checkpoints existed.

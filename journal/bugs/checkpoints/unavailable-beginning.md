@@ -1,6 +1,6 @@
 # A beginning that reported no change had fenced the running job
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A second job's `begin_checkpoint` failed with `Unavailable`, and the first job's next checkpoint with `Fenced`.
 
@@ -13,7 +13,7 @@ attempt.
 
 **Cost.** None.
 
-**Tests.** Case `unavailable_beginning_fences_job`. The tester's version paused the service's leader and did not always fail;
+**Tests.** Case `unavailable_beginning_fences_job`. Its first version paused the service's leader and did not always fail;
 this one ends the quorum. With the fix, none of its calls is `Unavailable`, so it asserts nothing.
 `failed_beginning_reports_its_fence` requires both outcomes: `OutcomeUnknown` with a fence, and `Unavailable` without one. Both cases
 fail with the fix undone.

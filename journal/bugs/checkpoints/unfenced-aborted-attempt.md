@@ -1,6 +1,6 @@
 # An aborted attempt wrote into its successor
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** Step 2 was aborted during the background commit of step 1. A remaining worker then put the run's first
 incremental variable, and step 3 committed those values.

@@ -1,6 +1,6 @@
 # A missing rank counted as finished
 
-Found by a model, as a reviewer, and confirmed by a tester.
+Found by a model, in a review, and confirmed in a test.
 
 **Symptom.** A C rank died between a flush and its next put; the partial checkpoint committed, and retention deleted the
 good one. A Python worker with two copies of a handle hid one that never started.
@@ -10,7 +10,7 @@ good one. A Python worker with two copies of a handle hid one that never started
 **Fix.** Every flush needs a later [close record](../../close-records.md), and the writer count is compared with their distinct ids.
 
 **Rejected.** Two earlier fixes compared element counts with the previous checkpoint, and exempted fill values and copies of one
-variable. Testers then lost parts of first checkpoints. A rank that died after a flush has stored the same as one that waits at a
+variable. Tests then lost parts of first checkpoints. A rank that died after a flush has stored the same as one that waits at a
 barrier, and a process pool the same as a job with a missing worker. So every rule that commits their partial variables also
 commits the faulty job's. Tests that committed partial variables after only a flush required that loss, and now close their ranks.
 Release 0.5.0 accepted an unclosed rank if every element was written, for the MPI helper of 0.4.0. That lost overwrites.

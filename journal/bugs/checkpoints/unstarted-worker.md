@@ -1,6 +1,6 @@
 # A worker that dies before its first call was not detected
 
-**Found** by a model, as a tester. A run's first checkpoint committed, with zeros for that worker's part.
+**Found** by a model, in a test. A run's first checkpoint committed, with zeros for that worker's part.
 
 **Cause.** Coverage is required only if the latest checkpoint had it.
 

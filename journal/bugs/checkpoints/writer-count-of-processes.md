@@ -1,6 +1,6 @@
 # The writer count took one process for two, or for none
 
-**Found** by a model, as a tester of [the rule for unfinished writers](unfinished-writers.md).
+**Found** by a model, in a test of [the rule for unfinished writers](unfinished-writers.md).
 
 **Symptoms.** An mpi4py job committed without one rank, because `bcast` returns a copy on its root too. A complete attempt was
 refused if a worker's first copy had only opened a variable.

@@ -1,6 +1,6 @@
 # Concurrent renames to one name blocked each other
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Of 128 renames to one name, or 128 `pipe_file` calls for one path, most failed after their timeout.
 

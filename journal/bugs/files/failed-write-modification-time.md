@@ -1,6 +1,6 @@
 # Writes before a failed one did not advance the modification time
 
-**Found by** a model, as a tester. A quota refused a write after 24 MiB, and the closed file had new contents and its old time.
+**Found by** a model, in a test. A quota refused a write after 24 MiB, and the closed file had new contents and its old time.
 
 **Cause.** `sync_writes` returned a write's failure before it updated the record.
 

@@ -1,6 +1,6 @@
 # An interrupted large write changed a file without its modification time
 
-**Found** by a model, as a tester. After Ctrl-C in an fsspec write of 300 MiB and a close, the file had new contents and its old time.
+**Found** by a model, in a test. After Ctrl-C in an fsspec write of 300 MiB and a close, the file had new contents and its old time.
 
 **Cause.** Cancelling a write above 16 MiB fails the handle, but the write may still commit. The sync returned that failure before it
 [updated the time](cancelled-write-keeps-time.md).

@@ -1,6 +1,6 @@
 # Modification times did not follow the order of commits
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A directory gained a name and kept its time. A shared file's time decreased.
 

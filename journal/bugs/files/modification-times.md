@@ -1,6 +1,6 @@
 # Modification times were replaced
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After a rollback every file had the rollback's time. On a mount, a close that had timed out replaced the time of
 a later `utime`.

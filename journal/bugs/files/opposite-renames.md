@@ -1,6 +1,6 @@
 # Opposite renames of piped files timed out
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** Of 128 concurrent renames between two existing files, in both directions, some failed after their timeout.
 

@@ -1,6 +1,6 @@
 # A rename skipped queued writes, or hid their failure
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A marker file was durable while the data written before it was lost in a crash. A C program whose queued write
 had failed exited with 0 after it had repeated a directory's rename.

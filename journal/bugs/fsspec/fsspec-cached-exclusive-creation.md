@@ -1,6 +1,6 @@
 # Mode `x` through an fsspec cache replaced a file
 
-**Found** by a model, as a tester. `simplecache::` and `filecache::` overwrote an existing file.
+**Found** by a model, in a test. `simplecache::` and `filecache::` overwrote an existing file.
 
 **Cause.** fsspec creates only the local copy exclusively, and its upload overwrites.
 

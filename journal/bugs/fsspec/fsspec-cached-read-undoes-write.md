@@ -1,6 +1,6 @@
 # A read through `filecache::` undoes an open write (external)
 
-**Found** by a model, as a tester. A program opened a file in mode `wb`, wrote "new", read the same URL and closed the file. Nothing raised, and the store had "old".
+**Found** by a model, in a test. A program opened a file in mode `wb`, wrote "new", read the same URL and closed the file. Nothing raised, and the store had "old".
 
 **Cause.** fsspec stages the write in the cache's local copy. The read finds no metadata entry and downloads to that path, which the close uploads.
 

@@ -1,7 +1,7 @@
 # Closing a compressed file of `fsspec.open(...).open()` hides a failed write (external)
 
-**Found** by a model, as a tester. Above a quota, `write` and `close` succeeded and the file was empty. Only the finalizer printed the error.
-The tester saw the same with `zip://NAME::epochstore://`.
+**Found** by a model, in a test. Above a quota, `write` and `close` succeeded and the file was empty. Only the finalizer printed the error.
+The test saw the same with `zip://NAME::epochstore://`.
 
 **Cause.** fsspec adds the compressor itself, whose `close` neither flushes nor closes the file.
 

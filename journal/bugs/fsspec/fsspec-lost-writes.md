@@ -1,6 +1,6 @@
 # fsspec files lost queued writes
 
-**Found** by a model as a tester.
+**Found** by a model in a test.
 
 | symptom | cause | fix | case |
 |---|---|---|---|
@@ -13,6 +13,6 @@ Reserving ranges without a lock was rejected, because a read's length is known o
 file object run one at a time. A text or compression wrapper that is never flushed still loses its own buffer, as with a local file.
 `test_threads_use_distinct_positions` forces the race.
 
-A tester found that flushing all files made renames fail. A flush used the native file after another thread had closed it; it now
+A test found that flushing all files made renames fail. A flush used the native file after another thread had closed it; it now
 keeps its own reference (`fsspec_move_fails_during_other_close`). One file's failed append failed every rename; once reported, it now
 fails only renames that move that file. `test_file_races.py` forces both.

@@ -1,6 +1,6 @@
 # fsspec showed files before they were complete
 
-**Found** by a model as a tester. Zarr at a URL read the fill value while chunks were rewritten, and for good after a crash.
+**Found** by a model in a test. Zarr at a URL read the fill value while chunks were rewritten, and for good after a crash.
 A transaction's unfinished files matched `*`, and its files of mode `x` appeared empty.
 
 **Cause.** `pipe_file`, `put_file` and `cp_file` truncated and then wrote. Staged files were listed, and mode `x` reserved its name
@@ -10,7 +10,7 @@ with an empty file.
 nothing. `ls` omits staged files, and a recursive `rm` removes them. `cat_file` starts again if its file is replaced. A hidden staging
 directory was rejected: all writers of a container would contend for it.
 
-A tester found two mistakes in the first version. `rmdir` removed a running writer's staged file; it now refuses. After Ctrl-C the
+A test found two mistakes in the first version. `rmdir` removed a running writer's staged file; it now refuses. After Ctrl-C the
 removal of the staged file waited for the client's timeout; it now continues in the background after 1 s.
 
 **Cost.** A creation and a rename per file. Open handles of the former file get `ESTALE`. A killed writer's `.staged-*` file

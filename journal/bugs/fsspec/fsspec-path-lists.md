@@ -1,6 +1,6 @@
 # fsspec calls with lists and patterns selected the wrong files
 
-**Found** by a model as a tester.
+**Found** by a model in a test.
 
 | symptom | cause | fix | case |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Threads that shared an fsspec text file lost lines
 
-**Found** by a model, as a tester. Four threads that looped over one file together got a fraction of its lines, without an error.
+**Found** by a model, in a test. Four threads that looped over one file together got a fraction of its lines, without an error.
 
 **Cause.** `io.TextIOWrapper` has no lock. Its refill releases the GIL, and another thread's refill replaced the decoded characters.
 

@@ -9,4 +9,4 @@ empty buffer. An unbuffered loop was rejected: it is one sequential read of the 
 
 **Test.** `test_readline_and_a_new_loop_see_confirmed_writes`.
 
-A further tester found that the first iterator stayed exhausted after the end of the file (`fsspec_line_iterator_misses_appends`). It now resumes.
+A further test found that the first iterator stayed exhausted after the end of the file (`fsspec_line_iterator_misses_appends`). It now resumes.

@@ -1,6 +1,6 @@
 # A long line of an fsspec file mixed two writes
 
-**Found** by a model, as a tester. A binary `readline` of 8,000 bytes returned parts of two writes.
+**Found** by a model, in a test. A binary `readline` of 8,000 bytes returned parts of two writes.
 
 **Cause.** A line that crossed the buffer's end was joined from several reads.
 

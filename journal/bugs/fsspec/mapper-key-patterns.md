@@ -1,6 +1,6 @@
 # A mapper's missing key was a pattern
 
-**Found** by a model, as a tester. `del mapper["a[1]"]` deleted `a1`.
+**Found** by a model, in a test. `del mapper["a[1]"]` deleted `a1`.
 
 **Cause.** fsspec's `FSMap` passes keys to `cat` and `rm`, which expand a name that does not exist.
 

@@ -1,6 +1,6 @@
 # A job that aborted its restart and deleted all checkpoints could not start with a partial write
 
-**Found by** a model, as a tester. It was a regression of the [search for deleted ancestors](deleted-base-without-restart-base.md).
+**Found by** a model, in a test. It was a regression of the [search for deleted ancestors](deleted-base-without-restart-base.md).
 
 **Cause.** The job kept no history of an aborted attempt's base. After that base's deletion, it could not tell that the step is the run's first.
 

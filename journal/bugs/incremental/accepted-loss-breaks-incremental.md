@@ -1,6 +1,6 @@
 # After an accepted loss, incremental checkpoints were unreadable
 
-**Found by** a model, as a tester. Seven of twelve servers returned with old disks. After the deletion of the lost step, some variables of the
+**Found by** a model, in a test. Seven of twelve servers returned with old disks. After the deletion of the lost step, some variables of the
 retained step and of its successor raised `DataUnreadableError`. The script did not tell wrong values from unreadable ones.
 
 **Cause.** The data is gone. Aggregation rewrote the retained step's small stripes after the disks were copied, and deleted the originals.

@@ -1,6 +1,6 @@
 # An attempt's base was guessed, refused or deleted
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** Incremental variables silently continued from another checkpoint after two opens, or after the deletion of
 a repeated step. A beginning deleted its default base. Valid bases were refused after reordered commits, and during

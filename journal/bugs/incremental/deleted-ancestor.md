@@ -1,6 +1,6 @@
 # A repeated step skipped its deleted base
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** With retention 2, a job committed steps 1 to 4 and repeated step 3. Its incremental variable continued from
 zeros, or from a pinned step 1. So did an attempt that was repeated after the deletion of its base.

@@ -1,6 +1,6 @@
 # A restarted job that goes back can continue from no base
 
-**Found** by a model, as a tester. An incremental variable committed `[0, 0, 3]` instead of `[1, 2, 3]`.
+**Found** by a model, in a test. An incremental variable committed `[0, 0, 3]` instead of `[1, 2, 3]`.
 
 **Cause.** Going back beyond the restart's checkpoint counted as ambiguous only while the retention count was reached, which is false after
 explicit deletions or a raised count.

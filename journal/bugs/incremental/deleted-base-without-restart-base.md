@@ -1,6 +1,6 @@
 # A job skipped a deleted base after an aborted or ambiguous first attempt
 
-**Found** by a model, as a tester. A restarted job aborted its first attempt, or committed it with an ambiguous base. It then went back
+**Found** by a model, in a test. A restarted job aborted its first attempt, or committed it with an ambiguous base. It then went back
 to a step whose base retention had deleted, and committed `[0, 0, 3]` instead of `[1, 2, 3]`.
 
 **Cause.** The [search for a deleted ancestor](deleted-base-after-restart.md) started only from the certain base of a committed attempt.

@@ -1,6 +1,6 @@
 # The deletion of a new incremental array lost puts
 
-**Found by** a model, as a tester. `array delete` removed the array of a new incremental variable between two ranks' definitions.
+**Found by** a model, in a test. `array delete` removed the array of a new incremental variable between two ranks' definitions.
 The checkpoint committed `[0, 7]` instead of `[7, 7]`.
 
 **Cause.** The second rank created the array again, and the commit compared the identity of only inherited arrays.

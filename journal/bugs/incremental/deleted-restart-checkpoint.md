@@ -1,6 +1,6 @@
 # A checkpoint did not record that its base had been deleted
 
-**Found** by a model, as a tester. A job opened step 10, deleted it, and committed step 20 without an incremental variable of step
+**Found** by a model, in a test. A job opened step 10, deleted it, and committed step 20 without an incremental variable of step
 10. Step 30 of a later job wrote one element of that variable, and committed zeros for the others, even with a named base.
 So did a lower step directly after the deletion.
 

@@ -1,6 +1,6 @@
 # A new job that repeated the oldest retained step committed zeros
 
-**Found by** a model, as a tester. Retention had left steps 3 and 4. A job that opened neither began step 3, and wrote part of an incremental variable.
+**Found by** a model, in a test. Retention had left steps 3 and 4. A job that opened neither began step 3, and wrote part of an incremental variable.
 
 **Cause.** No checkpoint had a lower step, which was taken for a new start of the run.
 

@@ -1,6 +1,6 @@
 # An incremental variable restarted as zeros
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A partly written incremental variable committed without its earlier values, after 16,384 other omitted
 names, or when only a deleted overlapping checkpoint had it.

@@ -1,6 +1,6 @@
 # Operations on incremental variables exceeded a request's limits
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** With 512 groups, a job with 450 incremental variables could never restart. A get of 20,480 columns was
 refused.

@@ -1,6 +1,6 @@
 # An inherited variable lost values under the same name
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** After `array delete RUN/incremental/NAME` during an attempt, the checkpoint had zeros. Omitting the attribute
 `_FillValue` changed never-written elements from -999 to 0.

@@ -1,6 +1,6 @@
 # Going back was refused although nothing was deleted
 
-**Found** by a model, as a tester, as a regression of [stored parents](deleted-base-after-restart.md). A restarted job had to name
+**Found** by a model, in a test, as a regression of [stored parents](deleted-base-after-restart.md). A restarted job had to name
 a base that existed.
 
 **Cause.** A checkpoint stored no parent if it committed before an older attempt, or if its base was uncertain. That counted as a deletion.

@@ -1,6 +1,6 @@
 # A job kept its ancestors after it named a base on another branch
 
-**Found by** a model, as a tester. A run had steps 10, 20, and 30 with the base 10. A job committed 50 with the base 20, then 40 with
+**Found by** a model, in a test. A run had steps 10, 20, and 30 with the base 10. A job committed 50 with the base 20, then 40 with
 the base 30, and repeated 30. That continued from 20.
 
 **Cause.** A named base removed only the newer entries from the job's set of ancestors.

@@ -1,6 +1,6 @@
 # One of several possible bases counted as an ancestor
 
-**Found by** a model, as a tester. A run had steps 10 and 20. A job opened 10, committed 30 and 40 without the incremental variable,
+**Found by** a model, in a test. A run had steps 10 and 20. A job opened 10, committed 30 and 40 without the incremental variable,
 and repeated 30 with it. That continued from 20.
 
 **Cause.** The search of the ancestors accepted the default base as soon as one path reached it, and an ambiguous step always lists its default base.

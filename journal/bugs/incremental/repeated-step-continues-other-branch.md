@@ -1,6 +1,6 @@
 # A repeated step continued from an abandoned branch
 
-**Found by** a model, as a tester. A run had steps 10 and 20. A job committed 25 with the base 10, then 40, and repeated 25. That continued from 20.
+**Found by** a model, in a test. A run had steps 10 and 20. A job committed 25 with the base 10, then 40, and repeated 25. That continued from 20.
 
 **Cause.** A job that had committed was assumed to descend from every older checkpoint. The search of its ancestors looked only for deleted ones.
 

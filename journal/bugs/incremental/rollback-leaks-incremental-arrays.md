@@ -1,6 +1,6 @@
 # A restored incremental array outlives its checkpoints (open)
 
-**Found** by a model, and reproduced by another, as a tester.
+**Found** by a model, and reproduced by another, in a test.
 
 **Symptom.** Step 1 has an incremental variable, and step 2 omits it. After a rollback to a snapshot between them, deleting
 both checkpoints leaves the array `incremental/NAME`. The next checkpoint frees it.

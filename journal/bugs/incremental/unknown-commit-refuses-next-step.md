@@ -1,6 +1,6 @@
 # The step after a commit with an unknown outcome was refused
 
-**Found by** a model, as a tester. The commit of step 2 took effect, but reported `OutcomeUnknown` because the servers were paused.
+**Found by** a model, in a test. The commit of step 2 took effect, but reported `OutcomeUnknown` because the servers were paused.
 Step 3 could not define its incremental variable.
 
 **Cause.** The [check for an abandoned branch](repeated-step-continues-other-branch.md) accepted only confirmed commits as ancestors. No release had it.

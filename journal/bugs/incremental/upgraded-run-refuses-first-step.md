@@ -1,6 +1,6 @@
 # A run that 0.4.0 began could not repeat its first step
 
-**Found** by a model, as a tester, as a regression of [stored parents](deleted-base-after-restart.md). Defining an incremental
+**Found** by a model, in a test, as a regression of [stored parents](deleted-base-after-restart.md). Defining an incremental
 variable asked for a base, which the first step does not have.
 
 **Cause.** The lowest step of such a run is unknown, so a deleted base could never be excluded.

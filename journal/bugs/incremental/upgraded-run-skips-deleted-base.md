@@ -1,6 +1,6 @@
 # A new job skipped a deleted base in a run that 0.4.0 began
 
-**Found by** a model, as a tester. A job that had opened no checkpoint repeated the oldest retained step. Its incremental variable
+**Found by** a model, in a test. A job that had opened no checkpoint repeated the oldest retained step. Its incremental variable
 committed `[0, 2, 0, 0]` instead of `[1, 2, 0, 0]`.
 
 **Cause.** The [check for a deleted base](first-attempt-skips-deleted-base.md) required a lower step that is known to have existed.

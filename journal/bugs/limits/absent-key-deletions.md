@@ -1,6 +1,6 @@
 # Deletions of absent keys exhausted the servers' memory
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Batches of 200,000 `punch_akey` in an empty container aborted servers, and again at each restart.
 

@@ -1,6 +1,6 @@
 # Crossing boxes took quadratic memory
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** One write of 2,048 rows and 2,048 columns aborted its replicas. A read-only diff of rows against columns aborted each leader in turn.
 

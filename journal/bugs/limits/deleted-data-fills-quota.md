@@ -1,6 +1,6 @@
 # Deleted data filled a quota
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** After 56% of a quota was written and deleted, the same write got `NoSpace` until the history window ended.
 

@@ -1,6 +1,6 @@
 # Limits refused calls that were within them
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 | symptom | cause | fix | cases |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A full quota stopped aggregation
 
-**Found by** a model as a tester, after [holders began to check quotas](refused-writes-fill-pool.md).
+**Found by** a model in a test, after [holders began to check quotas](refused-writes-fill-pool.md).
 
 **Symptom.** A container at its quota never freed partly punched stripes. Writes got `NoSpace`, and `wait` timed out.
 

@@ -1,6 +1,6 @@
 # A killed snapshot creation kept a quota full for 30 s
 
-**Found** by a model, as a tester. A client died inside `create_snapshot`. Another job's checkpoint then got `NoSpace`, although
+**Found** by a model, in a test. A client died inside `create_snapshot`. Another job's checkpoint then got `NoSpace`, although
 retention had deleted enough.
 
 **Cause.** The dead client's provisional pin holds the horizon until it expires, and a quota's refusal is retried for only 5 s.

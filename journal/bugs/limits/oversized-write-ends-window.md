@@ -1,6 +1,6 @@
 # A write that could not fit its quota ended the history window
 
-**Found by** a model as a tester. No release had the bug.
+**Found by** a model in a test. No release had the bug.
 
 **Symptom.** Live data took 45% of a quota, and overwritten data 1%. After a write of 75% got `NoSpace`, every old epoch gave `EpochReclaimed`.
 

@@ -1,6 +1,6 @@
 # Aggregation of a half-overwritten narrow array aborted servers
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** After one of two `uint8` columns was overwritten, each leader grew to 760 MB, and exited under a memory limit.
 

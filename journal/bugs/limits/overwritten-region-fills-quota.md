@@ -1,6 +1,6 @@
 # Old versions of an often overwritten region filled a quota
 
-**Found by** a model as a tester. No release had the bug.
+**Found by** a model in a test. No release had the bug.
 
 **Symptom.** 4,000 overwrites of one 16 KiB region took 55% of a quota. A write of 60% got `NoSpace`, and the history window stayed.
 

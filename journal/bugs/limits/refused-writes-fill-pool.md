@@ -1,6 +1,6 @@
 # Writes beyond a quota filled the pool
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** Repeated writes of 32 MiB under a quota of 16 MiB stored 1,385 MiB, and another container's checkpoints failed.
 

@@ -1,6 +1,6 @@
 # A rollback doubled the index memory
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** A rollback that changed nothing took a server from 0.9 to 2.29 times `index_memory`.
 

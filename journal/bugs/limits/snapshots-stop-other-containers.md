@@ -1,6 +1,6 @@
 # One container's snapshots stopped the others
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** After `copy_snapshot` at a write's epoch, a restart without one server left groups unserved. 4,000 concurrent
 copies delayed another container's checkpoints by 7 to 13 s.

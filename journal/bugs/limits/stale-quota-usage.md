@@ -1,6 +1,6 @@
 # A quota refused a write that fitted after a small deletion
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** With 45% of a quota used and 5% then deleted, a write of 58% got `NoSpace` indefinitely.
 

@@ -1,6 +1,6 @@
 # A container with a quota exhausted the index memory
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** 9,600 values of 2 KiB under a quota of 1 MiB gave another container `NoSpace`.
 

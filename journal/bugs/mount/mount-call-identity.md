@@ -1,6 +1,6 @@
 # The mount took a request for a part of another call
 
-**Found by.** A model, as a tester and by reading.
+**Found by.** A model, in a test and by reading.
 
 **Symptom.** A write after a short one was acknowledged and discarded. A core dump contained the buffer of an interrupted
 `write`. Writes after an AIO write, and those of 32-bit programs, were torn.

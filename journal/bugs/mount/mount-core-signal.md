@@ -1,6 +1,6 @@
 # SIGQUIT or SIGABRT left a mount's process unkillable
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After such a signal during a `write` from a mapping of a mounted file, the mount and its callers survived
 SIGKILL and `umount -f`.

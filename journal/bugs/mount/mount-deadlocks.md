@@ -1,6 +1,6 @@
 # The mount waited for itself
 
-**Found by.** A model, as a tester and by reading.
+**Found by.** A model, in a test and by reading.
 
 **Symptom.** With a mapped file, the mount hung for good after many concurrent closes, at SIGTERM, or in `ftruncate` after a
 store. Populating a writable shared mapping never returned.

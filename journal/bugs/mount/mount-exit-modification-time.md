@@ -1,6 +1,6 @@
 # Writes during a mount's exit kept the old modification time
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Writes just after SIGTERM succeeded and the mount exited with 0, but their files kept the old time.
 
@@ -9,7 +9,7 @@
 **Fix.** New writes fail with `ENOTCONN`, and the exit waits 1 s for the commits in progress. A write whose commit ends later
 fails too.
 
-**A regression,** found by another such tester. The first fix waited without a limit, so in an outage SIGTERM took a whole
+**A regression,** found in a further test. The first fix waited without a limit, so in an outage SIGTERM took a whole
 further `--timeout`.
 
 **Cost.** In an outage the exit takes 1 s longer. A write that failed at the exit could be stored with the old time, until

@@ -1,6 +1,6 @@
 # When a mount ends, a stored write can return a short count
 
-**Found by** a model, as a tester. Fixed for SIGTERM, SIGINT and SIGHUP; open for other signals and `umount -f`.
+**Found by** a model, in a test. Fixed for SIGTERM, SIGINT and SIGHUP; open for other signals and `umount -f`.
 
 **Symptom.** An append of 4 MiB returned 1,048,528, but the file grew by 4 MiB. A program that appends the remainder duplicates it.
 

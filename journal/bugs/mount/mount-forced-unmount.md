@@ -1,6 +1,6 @@
 # A forced unmount stored a part of a write twice
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After `umount -f` during an append of 8 MiB, the file had the record and then 1 MiB from its middle. Without
 `O_APPEND`, such a part of a 512 MiB write reappeared after another host's truncation, in 1 of 12 rounds.

@@ -1,6 +1,6 @@
 # Handled signals ended calls that cannot be repeated
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** During a stall, a timer signal duplicated an append on a mount in its own PID namespace, and failed a `pwrite`
 from a mapping with `EFAULT`.

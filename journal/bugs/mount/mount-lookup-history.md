@@ -1,6 +1,6 @@
 # A thread's lookup history outlived its call
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A repeated rename always failed with `ESTALE`. An open returned a destroyed file. `getcwd` failed after a
 rename inside a moved directory.

@@ -1,6 +1,6 @@
 # Another process took a mapping's error
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A store to a shared mapping was discarded. An uninvolved process's `close` failed, and the storing process's
 `fsync` and `close` succeeded.

@@ -1,6 +1,6 @@
 # Opens on a mount raced with removals
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** One exclusive create made a file twice. `open` with `O_CREAT` failed with `ESTALE`. Reads failed with `ESTALE`
 after a successful `open`, although only the same mount had removed or replaced the file.

@@ -1,6 +1,6 @@
 # A read on a mount that outlasted the history window was torn
 
-**Found** by a model, as a tester. The mount was paused during one `read`, which returned a file's old first byte and its new last byte.
+**Found** by a model, in a test. The mount was paused during one `read`, which returned a file's old first byte and its new last byte.
 
 **Cause.** Once the call's epoch was reclaimed, its remaining requests read the latest state.
 

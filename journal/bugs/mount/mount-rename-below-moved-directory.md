@@ -1,6 +1,6 @@
 # A rename below a moved directory always failed
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After two hosts had moved `job` in turn, each rename of `job/output` to another directory failed with `ESTALE`.
 

@@ -1,6 +1,6 @@
 # The kernel decided renames and removals from outdated lookups
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** Two hosts both succeeded in renaming one file. A directory listed as empty after a rollback had restored it, or
 after another host had moved it during a rename onto its name. Renaming a directory that another host had moved failed with

@@ -1,6 +1,6 @@
 # An append was stored twice after `dup2`
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A thread reopened a log during another's append of 8 MiB, and the last 7 MiB were appended again.
 

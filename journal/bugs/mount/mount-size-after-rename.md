@@ -1,6 +1,6 @@
 # The mount could not lower the kernel's size of a renamed file
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After a rename and another host's truncation, `lseek` failed with `ESTALE`, and mappings raised `SIGBUS`.
 

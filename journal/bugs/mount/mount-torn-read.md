@@ -1,6 +1,6 @@
 # A long read on a mount mixed two writes
 
-**Found** by a model, as a tester. One `pread` of 4 MiB returned parts of two atomic writes.
+**Found** by a model, in a test. One `pread` of 4 MiB returned parts of two atomic writes.
 
 **Cause.** Each FUSE request of 256 pages had its own epoch.
 

@@ -1,6 +1,6 @@
 # A truncation kept set-ID bits that another host had set
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After another host's `chmod`, a user's `ftruncate` left the mode 06777.
 

@@ -1,6 +1,6 @@
 # The mount refused or ignored valid calls of untraceable callers
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** `ftruncate` to a former size always failed, and to the current size kept the set-ID bits. After a `chmod`,
 `CAP_DAC_READ_SEARCH` had no effect.

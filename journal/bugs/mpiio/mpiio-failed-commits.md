@@ -1,6 +1,6 @@
 # A failed MPI-IO commit was reported to the wrong call
 
-**Found** by a model, as a tester. After a read or a size query had returned the failure, other ranks read old bytes after a
+**Found** by a model, in a test. After a read or a size query had returned the failure, other ranks read old bytes after a
 barrier. With two files, a sync aborted the job.
 
 **Cause.** Any call cleared the failure, and the reduction of a sync was itself an ordering call.

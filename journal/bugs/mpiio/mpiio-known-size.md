@@ -1,6 +1,6 @@
 # A short MPI-IO read zeroed the rest of its buffer
 
-**Found** by a model, as a tester. It showed after another rank had truncated the file.
+**Found** by a model, in a test. It showed after another rank had truncated the file.
 
 **Cause.** The handle kept a lower bound of the size.
 

@@ -1,6 +1,6 @@
 # An earlier collective write silently replaced a non-blocking one
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Rank 0 wrote bytes in one collective call, and rank 1 in a later non-blocking one. The closed file had rank 0's.
 

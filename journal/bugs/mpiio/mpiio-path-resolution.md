@@ -1,6 +1,6 @@
 # MPI-IO used another file than the mount showed
 
-**Found** by a model, as a tester. It deleted the target of a link, refused dangling links, wrote under a read-only mount and
+**Found** by a model, in a test. It deleted the target of a link, refused dangling links, wrote under a read-only mount and
 into a directory that had replaced the working directory, read another snapshot of the same name, and never found a recreated
 container.
 

@@ -1,6 +1,6 @@
 # `MPI_File_preallocate` truncated concurrent writes
 
-**Found** by a model, as a tester. Half of the files lacked another rank's closed write.
+**Found** by a model, in a test. Half of the files lacked another rank's closed write.
 
 **Cause.** The call read the size, and then set it.
 

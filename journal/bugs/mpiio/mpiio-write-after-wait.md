@@ -1,6 +1,6 @@
 # A write after a completed wait aborted an MPI job
 
-**Found by** a model, as a tester of [the detection of overwritten requests](mpiio-overwritten-request.md).
+**Found by** a model, in a test of [the detection of overwritten requests](mpiio-overwritten-request.md).
 
 **Symptom.** Two ranks wrote disjoint bytes with `MPI_File_iwrite_at_all` and waited. One then overwrote the other's, and the job aborted.
 

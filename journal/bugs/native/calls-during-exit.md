@@ -1,6 +1,6 @@
 # Calls failed in exit handlers
 
-**Found** by a model, as a tester. Commits, writes and closes in `atexit` handlers and static destructors panicked, and the
+**Found** by a model, in a test. Commits, writes and closes in `atexit` handlers and static destructors panicked, and the
 program lost its data with exit status 0.
 
 **Cause.** `exit` first destroys the thread-local variables that Tokio and the error message need. The library's own handler can

@@ -1,6 +1,6 @@
 # The Fortran module crashed with two compiler flags
 
-**Found by** a model, as a tester. Programs crashed if the module was compiled with `-fno-realloc-lhs` or `-fpack-derived`.
+**Found by** a model, in a test. Programs crashed if the module was compiled with `-fno-realloc-lhs` or `-fpack-derived`.
 
 **Cause.** The module allocated arrays by assignment. Packing changes the structures that it shares with the C library.
 

@@ -1,6 +1,6 @@
 # gfortran passes other elements for a section of a `character(:)` array (open)
 
-**Found** by a model, as a tester. A put of `texts(3:4)` succeeds and stores elements 1 and 2 with gfortran 12, or 2 and 3 with 15.2
+**Found** by a model, in a test. A put of `texts(3:4)` succeeds and stores elements 1 and 2 with gfortran 12, or 2 and 3 with 15.2
 at a length of 2. Dimension names are wrong in the same way.
 
 **Cause.** The caller computes the section's address, before the module runs. Version 12 multiplies the index by the length that the

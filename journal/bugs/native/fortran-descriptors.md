@@ -1,6 +1,6 @@
 # Fortran calls transferred the wrong elements
 
-**Found** by a model, as a tester. A put of an array from `a = reshape(...)` stored copies of its first element, `p(3:6)` of a
+**Found** by a model, in a test. A put of an array from `a = reshape(...)` stored copies of its first element, `p(3:6)` of a
 component pointer stored other elements, and `a(0:*)` stored nothing, all with status 0. Empty sections were refused, and with
 gfortran 15 and 16 at `-O2` every program failed.
 
@@ -19,7 +19,7 @@ gfortran 15.2 with optimization rounds the size of `transfer(text, [0_int64])` d
   structure's size or stack garbage. So is the descriptor of a structure, which gfortran passes for `transpose(cells%salinity)`.
 - Whole `character(:)` variables have procedures of their own. A refusal of their sections [was undone](fortran-valid-arrays-refused.md).
 
-**Rejected.** The first fix declared all values `contiguous`. A second tester showed that gfortran then passes `transpose(a) * 2`
+**Rejected.** The first fix declared all values `contiguous`. A second test showed that gfortran then passes `transpose(a) * 2`
 untransposed before version 16, does not pack a function's pointer, and copies every assumed-shape argument, with `-Ofast` to the
 stack. `transpose(cshift(a, 1))` arrives as a valid descriptor, so it cannot be corrected. With `target` or `bind(c)`, `p(3:6)`
 has a wrong address. The second fix kept `contiguous` for gfortran 13 and later, which still overflowed the stack, and did not

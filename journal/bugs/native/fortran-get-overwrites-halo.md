@@ -1,6 +1,6 @@
 # A Fortran get overwrote elements outside its selection
 
-**Found** by a model, as a tester. Threads that got disjoint blocks of a default `logical` or non-contiguous array undid each
+**Found** by a model, in a test. Threads that got disjoint blocks of a default `logical` or non-contiguous array undid each
 other.
 
 **Cause.** The module copied the whole temporary back.

@@ -1,6 +1,6 @@
 # A NUL truncated a Fortran name
 
-**Found** by a model, as a tester. Two names that differed after a NUL became one variable.
+**Found** by a model, in a test. Two names that differed after a NUL became one variable.
 
 **Cause.** Only values were checked.
 

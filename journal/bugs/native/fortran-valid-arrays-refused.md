@@ -1,6 +1,6 @@
 # The Fortran module refused valid arrays
 
-**Found by** a model, as a tester of [the descriptor fixes](fortran-descriptors.md).
+**Found by** a model, in a test of [the descriptor fixes](fortran-descriptors.md).
 
 **Symptom.** Arrays of fixed-length texts were refused as components, dummy arguments and automatic arrays. With gfortran 15 and
 `-no-pie`, `starts = reshape(...)` was refused in some steps.

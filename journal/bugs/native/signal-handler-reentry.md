@@ -1,11 +1,11 @@
 # `exit` and `rename` in a signal handler hung
 
-**Found** by a model, as a tester. The process never ended.
+**Found** by a model, in a test. The process never ended.
 
 **Cause.** The sync at exit, and the commit before a rename, waited for locks of the interrupted call.
 
 **Fix.** Thread-local flags mark a call in progress. The exit then reports unsynced writes and has the status 1, and the rename
-fails with `EBUSY` if its source may have queued writes. A second tester showed that a rename without the commit publishes an empty
+fails with `EBUSY` if its source may have queued writes. A second test showed that a rename without the commit publishes an empty
 file, and that the callback of a directory listing must not count as a call in progress.
 A handler that interrupts the program's own `malloc` is still unsafe while writes are queued.
 

@@ -1,6 +1,6 @@
 # Two hangs in the Rust API
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 | symptom | cause | fix | case |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Calls time out if a client's links to two servers drop only large packets
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** With packets above 1,500 bytes dropped on the links to two of eight servers, five of six clients got `Unavailable`.
 

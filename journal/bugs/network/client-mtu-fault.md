@@ -1,6 +1,6 @@
 # A client's link that dropped only large packets failed its calls
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** With packets above 1,500 bytes dropped between a client and one server, a checkpoint timed out.
 

@@ -1,6 +1,6 @@
 # Hundreds of writers behind one slow link timed out
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** Of 400 processes that each wrote 64 KiB through a shared uplink of 4 Mbit/s, 47 to 113 got `Unavailable`. The link dropped 85% of the packets.
 

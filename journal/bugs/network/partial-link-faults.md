@@ -1,6 +1,6 @@
 # Link faults that the tunnel did not bypass
 
-**Found** by a model, as a tester of the tunnel around a broken link.
+**Found** by a model, in a test of the tunnel around a broken link.
 
 | case | cause | state |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A long or suspended call failed at its first conflict
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** A write that outlasted the timeout, or whose process was suspended for that long, failed with "arrays are deleted faster
 than this write can validate its handles" after one deletion of any other array.

@@ -1,6 +1,6 @@
 # A server whose link dropped only large packets stopped all writes
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** With packets above 1,500 bytes dropped at one of eight servers, every checkpoint timed out, and `status` was `healthy`.
 

@@ -1,6 +1,6 @@
 # A silent rack failed checkpoints and new clients
 
-**Found** by a model, as a tester, on pools of 178 to 999 servers.
+**Found** by a model, in a test, on pools of 178 to 999 servers.
 
 ## Failure detection
 

@@ -1,6 +1,6 @@
 # Another process answered in a server's place
 
-**Found by** models, as testers.
+**Found by** models, in tests.
 
 **Symptom.** After two servers exchanged IP addresses, after a replacement with a new name on the old address, after a restart that could not
 register, and with `listen = "[::]"` in an IPv4 pool, every server was `Up` and many groups were unserved for good.

@@ -1,6 +1,6 @@
 # `array list` failed while an array was deleted
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** The command printed `not found` and no listing.
 

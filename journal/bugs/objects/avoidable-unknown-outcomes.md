@@ -1,6 +1,6 @@
 # Commits got `OutcomeUnknown` from a healthy group
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** A write at a full quota whose leader was paused, and the commits of a client that was paused for 130 s after a
 failover.

@@ -1,6 +1,6 @@
 # Rollbacks of a container and of arrays aborted each other
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** Concurrent `roll_back` and `roll_back_arrays` calls took up to 13 s, and delayed other writes.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Continual rollbacks of the container can delay one of an array.
 
-**Tests.** `a_container_rollback_passes_a_concurrent_array_rollback_in_one_attempt`. The tester's case asserts a duration, so it is not kept.
+**Tests.** `a_container_rollback_passes_a_concurrent_array_rollback_in_one_attempt`. The first case asserts a duration, so it is not kept.

@@ -1,6 +1,6 @@
 # A long get gave up its lease
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** If the first request for the lease failed or took 5 s, `get` ran without one to its end.
 

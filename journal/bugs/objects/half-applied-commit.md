@@ -1,6 +1,6 @@
 # A latest read saw half of a cross-group commit
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** During a rename, one thread found a file under neither name. Ranks that created one directory at once got `ENOENT`.
 
@@ -11,7 +11,7 @@ intents too.
 **Fix.** A latest read sends a new inquiry about each overlapping intent, and takes the group's last epoch only after the answers.
 Inquiries carry the leader's configuration and a round number, so a delayed answer does not count. The coordinator confirms its
 leadership before it answers "undecided". A read of several groups takes its epoch from latest reads that return nothing,
-but overlap the same boxes, or for keys their whole object. The first version overlapped the whole array too. A further tester showed that reads then failed while an
+but overlap the same boxes, or for keys their whole object. The first version overlapped the whole array too. A further test showed that reads then failed while an
 unrelated commit's coordinator was unavailable (`unrelated_intent_blocks_latest_read`). Narrowing the keys as well brought the bug back for
 listings, which use the epoch of a read of other keys. So beyond two failures, one file's intent can still block lookups of other files.
 

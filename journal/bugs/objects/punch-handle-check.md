@@ -1,6 +1,6 @@
 # A punch through a stale handle was acknowledged without effect
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After a replacement, a handle read the bytes that it had just punched.
 

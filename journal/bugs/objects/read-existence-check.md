@@ -1,6 +1,6 @@
 # Reads took one validated epoch for an interval
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Zeros, a size of 0 or a false `NotFound` from reads during or after a rollback. Zeros after a pool was restored from a copy.
 

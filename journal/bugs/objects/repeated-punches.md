@@ -1,6 +1,6 @@
 # Repeated punches of one dkey stopped the pool
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** A batch of 30,000 `punch_dkey` calls on a dkey of 30,000 values stalled all its replicas for minutes.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A map of the write's punches. Separate writes still scan once each.
 
-**Tests.** `repeated_punches_of_one_write_keep_only_the_puts_after_the_last`. The tester's case asserts a duration, so it is not kept.
+**Tests.** `repeated_punches_of_one_write_keep_only_the_puts_after_the_last`. The first case asserts a duration, so it is not kept.

@@ -1,6 +1,6 @@
 # Wrong results of replacements and creations
 
-**Found by** a model: the second by reading, the others as a tester.
+**Found by** a model: the second by reading, the others in a test.
 
 | symptom | cause | fix | test |
 |---|---|---|---|

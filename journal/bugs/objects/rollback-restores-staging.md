@@ -1,6 +1,6 @@
 # A rollback restored half of an unfinished replacement
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After a snapshot and a rollback during one large `put`, the `put` succeeded with zeros in the middle of its data. A handle
 that was opened after the `put` read the staged part as the latest state.

@@ -1,6 +1,6 @@
 # Deletions starved a rollback
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** With 16 threads that deleted arrays, `roll_back` failed after 30 s.
 

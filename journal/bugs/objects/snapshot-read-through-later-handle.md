@@ -1,6 +1,6 @@
 # A later array's handle read zeros at a snapshot
 
-**Found** by a model as a tester. An array was deleted and created again after a snapshot. The new handle read zeros and size 0 at that
+**Found** by a model in a test. An array was deleted and created again after a snapshot. The new handle read zeros and size 0 at that
 snapshot, although the snapshot had data under the name.
 
 **Cause.** A read below a handle's creation epoch was compared with the directory only to follow a replacement, or if it had found data.

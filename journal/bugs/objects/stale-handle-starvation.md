@@ -1,6 +1,6 @@
 # Deletions of other arrays starved a long write
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** A write of 100,000 extents failed after 30 s while another client deleted an unrelated array every 0.2 s.
 

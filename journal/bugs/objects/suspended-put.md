@@ -1,6 +1,6 @@
 # A suspended put was taken for a dead one
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A `put` that was stopped for 5 s during another `put` of its array failed.
 

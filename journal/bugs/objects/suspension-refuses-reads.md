@@ -1,6 +1,6 @@
 # A stall of writes made data unreadable
 
-**Found by.** A model, by reading; reproduced by a model as a tester.
+**Found by.** A model, by reading; reproduced by a model in a test.
 
 **Symptom.** While one file system of every server was frozen, reads failed with `DataUnreadable`.
 

@@ -1,6 +1,6 @@
 # A write was acknowledged above the destruction of its array
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** A write with a higher epoch than a concurrent `put` or deletion was in no later snapshot.
 

@@ -1,6 +1,6 @@
 # Draining a disk on consecutive servers stopped all writes
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** One of two disks was drained on servers 0 to 3 of 12. Checkpoints got `NoSpace` while the other servers were 35% free.
 

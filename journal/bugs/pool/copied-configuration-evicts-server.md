@@ -1,6 +1,6 @@
 # A copied configuration ended a healthy server
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A new host with an unchanged `advertise` registered as the original server, which then exited.
 

@@ -1,6 +1,6 @@
 # Epochs were up to a year ahead of the clocks
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** A read-only credential dated another container's new files 300 days ahead. After one start with all clocks a year
 ahead, checkpoints stayed a year ahead, and `status` said `healthy`.

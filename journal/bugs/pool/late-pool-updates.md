@@ -1,6 +1,6 @@
 # A paused server's late update undid a later one
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** After a paused server continued, a quota had an earlier value, or an unpinned checkpoint was pinned again.
 

@@ -1,6 +1,6 @@
 # A pause of automatic exclusion began within one fault domain, and could not be ended
 
-**Found by** models, as testers of the pool service and the operator's procedures.
+**Found by** models, in tests of the pool service and the operator's procedures.
 
 **Symptom.** A tolerated rack of 8 in a pool of 24 failed, 6 servers were marked down, and groups stayed unserved. In a pool with two retired
 servers, every `pool exclude` was refused while a group was unserved, although only an exclusion could end the pause.

@@ -1,6 +1,6 @@
 # A suspended job delayed other clients for a minute
 
-**Found** by a model, as a tester. With 1,000 writers or 400 readers stopped by SIGSTOP, one call of another client took 37 to 86 s.
+**Found** by a model, in a test. With 1,000 writers or 400 readers stopped by SIGSTOP, one call of another client took 37 to 86 s.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A change of the leader gave snapshots their elapsed lifetime back
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** In an idle pool, each restart of the pool service's leader postponed an expiry by the time since the last change.
 

@@ -1,6 +1,6 @@
 # `cluster stop` missed the servers of a renamed directory
 
-**Found by** a model, as a tester of the operator's tools.
+**Found by** a model, in a test of the operator's tools.
 
 **Symptom.** It printed `stopped 0 servers` and succeeded, while all ran.
 

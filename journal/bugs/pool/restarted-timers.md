@@ -1,6 +1,6 @@
 # Repeated restarts postponed rebuild, scrub and garbage collection for ever
 
-**Found by.** A model, by reading and as a tester.
+**Found by.** A model, by reading and in a test.
 
 **Symptom.** With periodic restarts, a dead server was never rebuilt, a corrupt fragment was never scrubbed, and
 unreferenced fragments were never deleted.

@@ -1,6 +1,6 @@
 # Accepted changes of the pool map ended a quorum or a tolerance
 
-**Found by** models, as testers of the operator's procedures. The last two were leads from reading the code.
+**Found by** models, in tests of the operator's procedures. The last two were leads from reading the code.
 
 | symptom | cause | fix | tests |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # `status` tolerated more failures than the pool did
 
-**Found by** models, as testers of the operator's procedures.
+**Found by** models, in tests of the operator's procedures.
 
 **Symptom.** After `tolerates 2 more server failures`, two crashes made data unreadable or stopped writes: with an unverified old disk, a paused
 draining server, or three rebuilt servers that were still `Down`.

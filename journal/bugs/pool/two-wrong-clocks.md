@@ -1,6 +1,6 @@
 # Two wrong clocks expired a valid credential
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** With two of five clocks a day ahead, one of those servers refused a valid credential after its restart.
 

@@ -1,6 +1,6 @@
 # A `with` block was identified only by its thread
 
-Found by a model, as a tester of the fix that counted blocks per thread. All but the first symptom were its regressions.
+Found by a model, in a test of the fix that counted blocks per thread. All but the first symptom were its regressions.
 
 **Symptom.** The owner's block ended without a commit or an error beside a suspended generator. A generator that left
 its block in the owner's thread aborted the attempt. A handle that another thread pickled was not flushed, so its older

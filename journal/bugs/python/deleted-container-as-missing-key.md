@@ -1,6 +1,6 @@
 # Python's mappings reported a deleted container as a missing key
 
-**Found by** a model, as a tester's lead.
+**Found by** a model, in a test's lead.
 
 **Symptom.** After a container's deletion, `checkpoint.get(name)` and an fsspec mapper's `get` and `pop` returned the default, and
 `name in checkpoint` was false. Zarr raised an error with a store, a URL, a mapper and a cache, and read no fill values.

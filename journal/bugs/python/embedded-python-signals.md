@@ -1,6 +1,6 @@
 # Ctrl-C did not interrupt an interpreter embedded in a second thread
 
-**Found by** a model, as a tester of [an earlier fix](python-blocked-threads.md), which caused it. A blocked call returned only at its timeout. No release had the bug.
+**Found by** a model, in a test of [an earlier fix](python-blocked-threads.md), which caused it. A blocked call returned only at its timeout. No release had the bug.
 
 **Cause.** `is_main_thread` compared the thread id with the process id. Python's main thread is the one that initialized it.
 

@@ -1,6 +1,6 @@
 # One thread's `with` block changed the calls of others
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** The owner's block ended without a commit while a thread was in its own. A worker's put returned unflushed
 beside another thread's block.

@@ -1,6 +1,6 @@
 # Python mappings took failures for missing items
 
-**Found** by a model as a tester.
+**Found** by a model in a test.
 
 | symptom | cause | fix | case |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Four implicit conversions changed or refused values
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 | case | cause | fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Ctrl-C let a checkpoint commit wrong values
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** A commit succeeded with zeros after an interrupted put of a Dask array. An interrupted commit stored later
 contents of a zero-copy buffer.

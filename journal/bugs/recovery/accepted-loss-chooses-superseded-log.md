@@ -1,6 +1,6 @@
 # An accepted loss chose a superseded index log
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After `pool recover --accept-loss`, acknowledged values were absent or unavailable although all four
 current replicas were intact.

@@ -1,6 +1,6 @@
 # Snapshots returned older values after an accepted loss
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After `pool recover --accept-loss`, a snapshot or checkpoint whose writes were given up returned a mix of its own and
 older values. After a restore that had missed one server, some groups also stayed unserved.

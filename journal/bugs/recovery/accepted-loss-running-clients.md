@@ -1,6 +1,6 @@
 # Clients that ran across an accepted loss got or committed older values
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After `pool recover --accept-loss`, an open attempt committed without a finished rank's puts, and an open reader got the
 previous step's values for some variables.
@@ -16,11 +16,11 @@ is before its groups adopt shorter logs, so the next handshake reports it. Then:
 
 A group that adopts restarted logs after the command stores the epochs between its last one and the restart, and refuses reads at them
 with `EpochReclaimed`. The snapshots that remain are below that range. The ranges are an optional suffix of the image's header.
-It also refuses to close such an epoch. A third tester had shown that a commit or snapshot could otherwise succeed at one, and be unreadable.
+It also refuses to close such an epoch. A third test had shown that a commit or snapshot could otherwise succeed at one, and be unreadable.
 
 **Rejected.**
 - Refusing every earlier client. A Python process shares its connection, so it could not connect again.
-- Only the client's verification, after each lookup. A second tester showed that it missed Zarr stores and readers that opened between
+- Only the client's verification, after each lookup. A second test showed that it missed Zarr stores and readers that opened between
   the command and the deletion, and that every read of an intact checkpoint needed the pool service.
 - Ending the range at the adoption. It would include a checkpoint whose commit waits for the group.
 

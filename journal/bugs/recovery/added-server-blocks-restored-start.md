@@ -1,6 +1,6 @@
 # A server that was added after a backup keeps the restored pool stopped (open)
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** If that server runs before the restored pool's first election, the pool does not start, even after that server is stopped
 and erased. The voters' message names no server, and advises `--accept-loss`. A restart of all servers without it helps.

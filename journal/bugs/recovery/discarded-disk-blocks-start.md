@@ -1,6 +1,6 @@
 # A disk from after a restored backup blocked the pool's start
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** The voters waited for a log with the failovers and containers that the disk's index replicas showed. The advised
 `--accept-loss` then made groups adopt those replicas, and lost the writes since the restore.

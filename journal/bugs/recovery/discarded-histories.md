@@ -1,6 +1,6 @@
 # Clients and servers mixed two histories of a pool
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** After a restore of all servers, a running client read zeros from an array that no longer existed, and its writes were
 acknowledged. A server that was left over from before a restore or a second format replaced the running pool's map or catalog, which

@@ -1,6 +1,6 @@
 # A disk from after a restored backup replaced the index
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A pool was restored from a backup and took new writes. A disk that had been added after the backup was then
 added again, and reads returned the discarded values.

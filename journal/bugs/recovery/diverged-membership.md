@@ -1,6 +1,6 @@
 # The membership of a discarded history blocked the pool's start
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Four restored voters did not start beside a fifth that had missed the restore, if voters had been replaced after the backup.
 

@@ -1,6 +1,6 @@
 # A voter of a discarded history was elected
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** A voter that had missed a restoration or an accepted loss returned while the service had no leader. It blocked the start,
 or it overwrote the logs of the current voters, which exited.

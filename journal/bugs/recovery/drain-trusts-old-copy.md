@@ -1,6 +1,6 @@
 # A drain trusted corrupt copies on its destination
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A disk with corrupt second copies was added again, and the disk with the good ones was drained and removed.
 `status` tolerated two failures, after which data was unreadable.

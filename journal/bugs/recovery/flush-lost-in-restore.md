@@ -1,6 +1,6 @@
 # An attempt committed without a flush that a restore had removed
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** An attempt stayed open while the pool was copied and later restored from the copy. Its commit succeeded, and the puts
 that it had flushed in between read as the fill value.

@@ -1,6 +1,6 @@
 # An accepted loss ended the detection of old disks for idle groups
 
-**Found by** a model, as a tester of [the reported log positions](old-index-replicas.md).
+**Found by** a model, in a test of [the reported log positions](old-index-replicas.md).
 
 **Symptom.** Long after a `pool recover --accept-loss` that lost nothing, an idle group with two old disks and two absent replicas served an old value.
 

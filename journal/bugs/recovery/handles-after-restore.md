@@ -1,6 +1,6 @@
 # A restored pool accepted writes to an array that it lacked
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After all servers were restored from a copy, a running client read zeros from a later array, and its write was acknowledged.
 

@@ -1,6 +1,6 @@
 # A group with fewer than two logs stopped the pool for good
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** After three of a group's four index replicas were destroyed, no run could commit, even after `pool recover --accept-loss`. Every commit closes an epoch in all groups.
 
@@ -15,7 +15,7 @@ command. It refuses that and all lower ids with `DataUnreadable`, because an emp
 - Taking the last container from the catalog at the adoption. A container that is created just after the command would be refused for ever.
 - Serving later writes of the old containers. Conditions, fences and partial overwrites depend on the lost state.
 
-**An acceptance covered a later outage.** A model found that, as a tester. An acceptance lasts until the group reports its log again: 2 s or more, and across
+**An acceptance covered a later outage.** A model found that, in a test. An acceptance lasts until the group reports its log again: 2 s or more, and across
 a stop of the pool. A start with unmounted disks then erased intact indexes, and 4 of 127 values of a later container read as absent. The acceptance now
 records each server's incarnation, and a missing log counts only in a process that existed at the command.
 

@@ -1,6 +1,6 @@
 # A start on full file systems hid a later restore
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** The servers started once on full file systems. After a later backup and restore, an open attempt committed without a
 rank's flushed puts.

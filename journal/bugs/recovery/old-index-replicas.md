@@ -1,6 +1,6 @@
 # Old index replicas rolled a group back
 
-**Found** as a recorded limit, and reproduced by a model, as a tester.
+**Found** as a recorded limit, and reproduced by a model, in a test.
 
 **Symptom.** With two old disks and both other replicas down, or four old disks, reads returned older values, and the current replicas
 were deleted when they returned.

@@ -1,6 +1,6 @@
 # Old voters started a pool service
 
-**Found** by a model, as a tester. The first variant was a recorded limit.
+**Found** by a model, in a test. The first variant was a recorded limit.
 
 **Symptom.** Two old disks, two voters that had been down and a late fifth lost an acknowledged container. Two replaced voters and one
 old disk formed a second service, and the current servers exited. A stale voter converted a minority of the pool to a new disk format.

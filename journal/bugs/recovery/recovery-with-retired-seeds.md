@@ -1,6 +1,6 @@
 # `pool recover` knew only retired servers
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** After the first hosts had been replaced, no server in `server-key.toml` could coordinate the recovery.
 

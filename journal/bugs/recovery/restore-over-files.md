@@ -1,6 +1,6 @@
 # A backup that is copied over one server's files stops the pool (open)
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** `cp -a`, `tar x` and `rsync -a` keep the segments from after the backup. With one such server, the pool service does not
 start, or groups stay unserved, also after that server's stop. No server exits, and no wrong data was seen.

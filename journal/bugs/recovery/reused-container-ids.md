@@ -1,6 +1,6 @@
 # Container ids were reused
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** After a restore of all servers, a second format with the same key, or a lost catalog change, the next container got
 an earlier one's id. It inherited that container's data, and the old credential could read and write it.

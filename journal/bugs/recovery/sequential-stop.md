@@ -1,13 +1,13 @@
 # A pool that was stopped server by server needed the last three to start
 
-**Found by** a model, as a tester of [the fix for old voters](old-voters.md).
+**Found by** a model, in a test of [the fix for old voters](old-voters.md).
 
 **Symptom.** Four of five servers with current disks did not serve. 0.4.0 did.
 
 **Cause.** The first two were marked down, and nothing proved that the next two had no old disks.
 
 **Tried and undone.** A voter recorded SIGTERM in its [run marker](flush-lost-in-restore.md), and a majority with such markers counted as
-current. But every disk that is detached after a clean stop keeps that marker. Another tester booted one server from its former disk, and the pool
+current. But every disk that is detached after a clean stop keeps that marker. Another test booted one server from its former disk, and the pool
 lost an acknowledged container. That is worse than a refused start.
 
 **Fix.** A voter that gets SIGTERM stops Raft and stores the end of its log. Two unmarked voters with such records replace the third. The

@@ -1,6 +1,6 @@
 # `pool recover` lost changes silently
 
-**Found** as a recorded risk, and reproduced by a model, as a tester.
+**Found** as a recorded risk, and reproduced by a model, in a test.
 
 **Symptom.** The command exited with 0, and a container's data was deleted, a revoked credential worked, quotas were gone, or reads
 returned values from before a failover.

@@ -1,6 +1,6 @@
 # `pool recover` undoes a change of which no server has a trace (open)
 
-**Found by** a model, as a tester. Three of five servers lose their disks, and two get disks from before a revocation. The command
+**Found by** a model, in a test. Three of five servers lose their disks, and two get disks from before a revocation. The command
 succeeds, and the credential works again.
 
 **No fix exists.** Take two histories that are equal until the two disks are copied from the stopped pool. One then revokes a credential, and

@@ -1,6 +1,6 @@
 # A credential's expiry came from its creator's clock
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** A credential of 3 s from a host whose clock was a day ahead still wrote after 15 s.
 

@@ -1,6 +1,6 @@
 # A lost container's credential could reach a new one
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** [Random skips](../recovery/reused-container-ids.md) left a chance of about one in four million per container that an id
 repeats after a restore. It was calculated, not observed.

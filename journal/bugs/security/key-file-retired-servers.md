@@ -1,6 +1,6 @@
 # No administrator could be created after the original servers were retired
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** `credential create --administrator --pool server-key.toml` failed after 30 s, because no listed server answered.
 

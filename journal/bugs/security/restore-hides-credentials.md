@@ -1,6 +1,6 @@
 # After a restore, later credentials worked but were not listed
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** An administrator credential from after the backup created a container, and `credential list` omitted it. A container credential appeared, without its label,
 once it had opened its container.

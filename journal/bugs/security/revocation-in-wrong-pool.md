@@ -1,6 +1,6 @@
 # `credential revoke FILE` succeeded in the wrong pool
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** With another pool in `EPOCHSTORE_POOL`, the command exited with 0 and the credential still worked.
 

@@ -1,6 +1,6 @@
 # Wrong results that come from missing information (open)
 
-**Found** by a model, as a tester. The manual described them, and the known issues did not.
+**Found** by a model, in a test. The manual described them, and the known issues did not.
 
 | result | why it is open | expected failure |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Working credentials were not listed
 
-**Found** by a model, as a tester.
+**Found** by a model, in a test.
 
 **Symptom.** After `pool recover`, a credential worked but was not listed, and could not delete its own snapshot. Credentials
 from before disk format 3 were never listed.

@@ -1,6 +1,6 @@
 # A full pool refused writes after it got empty disks
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** Commits failed with `has exhausted its log space` while each server had an empty disk.
 

@@ -1,6 +1,6 @@
 # One unreadable block made a server exit at every start
 
-**Found** as a recorded limit, and reproduced by a model, as a tester.
+**Found** as a recorded limit, and reproduced by a model, in a test.
 
 **Symptom.** A server with a bad sector in a segment's header stayed down until an operator replaced the file.
 

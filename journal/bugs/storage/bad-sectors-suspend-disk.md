@@ -1,6 +1,6 @@
 # A few bad sectors took a server down
 
-**Found by** a model, as a tester of [the fix for unmonitored disks](unmonitored-disk.md), which caused it.
+**Found by** a model, in a test of [the fix for unmonitored disks](unmonitored-disk.md), which caused it.
 
 **Symptom.** A scrub met 1 MiB of bad sectors on a server's only disk, and the server stayed down. Three such servers stopped the pool.
 

@@ -1,6 +1,6 @@
 # Compaction filled the spare segment
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** With a `capacity`, and file systems that another process had filled, deletions timed out and groups were not served.
 

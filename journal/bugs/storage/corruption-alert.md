@@ -1,6 +1,6 @@
 # The corruption alert named the wrong server
 
-**Found by** a model, as a tester of monitoring.
+**Found by** a model, in a test of monitoring.
 
 **Symptom.** The alert advised checking the disks of the group's leader.
 

@@ -1,6 +1,6 @@
 # Damage to the end of a log rolled back acknowledged writes
 
-**Found by.** A model, by reading; reproduced by a model as a tester.
+**Found by.** A model, by reading; reproduced by a model in a test.
 
 **Symptom.** After a power loss and one flipped bit in each replica, a read returned the previous value without an
 error.

@@ -1,6 +1,6 @@
 # Servers used and erased directories that were not theirs
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After three servers ran for 15 s with each other's second disks, checkpoints were unreadable for good.
 Disks of an earlier pool with the same key replaced the catalog or the index, and reads returned that pool's values.

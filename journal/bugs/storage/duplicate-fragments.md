@@ -1,6 +1,6 @@
 # A disk that returned left two copies of its fragments
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After a disk had hung for 25 s, its server stored a quarter more than its share for good, and its other
 disk stayed full.

@@ -1,6 +1,6 @@
 # One failed disk stopped all writes, and a full server stopped rebuild
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** In a pool that was 55% full, one of a server's two disks failed. Rebuild filled the other, and every
 checkpoint then failed with `NoSpace`. Stripes that other servers had room for stayed without redundancy.

@@ -1,6 +1,6 @@
 # Known damage was forgotten before its repair
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After a scrub, a read or compaction had found damage, a restart or a short partition left the pool
 `healthy` with the damage unrepaired.

@@ -1,6 +1,6 @@
 # A disk was called removable while it had the only copies
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After read errors during a drain, or the failure of a destination after it, `status` said that the disk
 could be removed. Without it and two servers, data was unreadable.

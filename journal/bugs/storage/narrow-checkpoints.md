@@ -1,6 +1,6 @@
 # Retained checkpoints stayed narrow, or stayed out of the archive
 
-**Found by** models, as testers.
+**Found by** models, in tests.
 
 **Symptom.** A checkpoint from an outage kept 3 bytes per byte, or three times the index. Doubling a small pool that was full of checkpoints
 gave no writable space, because new stripes need the full servers too.

@@ -1,6 +1,6 @@
 # Rewritten stripes stayed narrow
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Stripes that were rebuilt during an outage, or merged before an extension, kept up to 3 stored bytes per byte.
 

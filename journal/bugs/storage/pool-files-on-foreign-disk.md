@@ -1,6 +1,6 @@
 # Pool files that an upgrade stored on another server's disk identified it wrongly
 
-**Found by** a model, as a tester. One server's first disk was exchanged with another's second at the upgrade. After their return, the owner
+**Found by** a model, in a test. One server's first disk was exchanged with another's second at the upgrade. After their return, the owner
 refused its own disk. With three such pairs, data was unreadable in one of four runs.
 
 **Causes.** A server needs pool files before it can verify a disk, and `select_device` created them on the first. They then counted as evidence

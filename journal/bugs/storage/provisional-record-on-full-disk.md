@@ -1,6 +1,6 @@
 # A full disk failed because its provisional-use record could not be replaced
 
-**Found by** a model, as a tester of [an earlier fix](pool-files-on-foreign-disk.md), which caused it. Three disks with one free block each returned from the wrong
+**Found by** a model, in a test of [an earlier fix](pool-files-on-foreign-disk.md), which caused it. Three disks with one free block each returned from the wrong
 hosts. Their owners marked them as failed, and data was unreadable. No release had the bug.
 
 **Cause.** The record took the last block, so it had no spare. Only its creation tolerated `ENOSPC`.

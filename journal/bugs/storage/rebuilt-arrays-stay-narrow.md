@@ -1,6 +1,6 @@
 # Arrays that a rebuild has narrowed are not widened (open)
 
-**Found by** a model, as a tester.
+**Found by** a model, in a test.
 
 **Symptom.** Two of six servers were down until the rebuild ended. After their return an array still stored 2.00 bytes per byte instead of 1.50. Checkpoints were widened.
 

@@ -1,6 +1,6 @@
 # At an upgrade, a rebuilt server refused its own disk
 
-**Found by** a model as a tester. It is a regression of the [check for foreign disks](swapped-disks-without-replicas.md).
+**Found by** a model in a test. It is a regression of the [check for foreign disks](swapped-disks-without-replicas.md).
 
 **Symptom.** Server 17 was down and rebuilt on server 18. At the upgrade 18 was not started, and 17 exited with "has the fragments of servers [18]".
 The data stayed readable, and a restart 15 s later succeeded.

@@ -1,6 +1,6 @@
 # Two servers adopted each other's disks after refusing them
 
-**Found by** a model, as a tester of [an earlier fix](pool-files-on-foreign-disk.md). Disks were exchanged at the upgrade from 0.4.0, and the servers were restarted
+**Found by** a model, in a test of [an earlier fix](pool-files-on-foreign-disk.md). Disks were exchanged at the upgrade from 0.4.0, and the servers were restarted
 automatically. After the disks' return, both refused their own. The data stayed readable.
 
 **Causes.** `verify_fragments` ends at the first refusal, so a second foreign disk gets no record of one, and is adopted after the rebuild. With one disk each, both

@@ -1,6 +1,6 @@
 # Draining or unlisting a disk stopped all writes
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** In a pool that was 60% full, one of two disks of a server was drained or unlisted. The other filled, and
 checkpoints failed with `NoSpace`.

@@ -1,6 +1,6 @@
 # Writes went to a data directory that had been replaced
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** After `cp -a data new; mv data old; mv new data` on running servers, acknowledged writes were gone at the next start.
 

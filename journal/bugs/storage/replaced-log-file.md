@@ -1,6 +1,6 @@
 # Writes went to a file that had been replaced
 
-**Found by.** A model, by reading; reproduced by a model as a tester.
+**Found by.** A model, by reading; reproduced by a model in a test.
 
 **Symptom.** A tool renamed identical copies over the segments of running servers. A later write was acknowledged, and
 was gone after a restart.

@@ -1,6 +1,6 @@
 # At an upgrade, a server stored index replicas on a foreign disk before it refused it
 
-**Found by** a model as a tester.
+**Found by** a model in a test.
 
 **Symptom.** Disks were attached to the wrong hosts at the upgrade from 0.4.0. Those servers refused them, and after their return so did the
 owners. With three such disks, an array could not be read.

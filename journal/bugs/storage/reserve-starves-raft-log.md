@@ -1,6 +1,6 @@
 # The allocated reserve left no space for the pool service
 
-**Found by** a model, as a tester of [the allocated reserve](unallocated-reserve.md), which caused it.
+**Found by** a model, in a test of [the allocated reserve](unallocated-reserve.md), which caused it.
 
 **Symptom.** On small file systems that the pool had filled, voters exited with `No space left on device` after about 1,700 snapshots.
 

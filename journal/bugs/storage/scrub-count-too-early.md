@@ -1,6 +1,6 @@
 # `pool scrub` printed too few corrupt fragments
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** It printed "found 0 corrupt fragments" after a pass that had met one near its end.
 

@@ -1,6 +1,6 @@
 # `pool scrub` waited for a paused server for ever
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** The command still ran 100 s after a server had paused, although that was marked down and rebuilt.
 

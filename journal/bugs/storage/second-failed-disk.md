@@ -1,6 +1,6 @@
 # A second server with a failed disk stopped all writes
 
-**Found by** a model, as a tester of [the fix for the first](failed-disk-fills-server.md).
+**Found by** a model, in a test of [the fix for the first](failed-disk-fills-server.md).
 
 **Symptom.** In a pool of eight that was 55% full, every checkpoint got `NoSpace`.
 

@@ -1,6 +1,6 @@
 # A full file system stopped a pool or a start
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** A pool did not serve after a restart on file systems that another process had filled, or after it had
 reached a quota or the last inode. A server with a full added disk never joined.

@@ -1,6 +1,6 @@
 # Unreadable and hung disks counted as redundancy
 
-**Found by.** A model, as a tester.
+**Found by.** A model, in a test.
 
 **Symptom.** With a server's only disk unreadable or hung, or most of one of two disks unreadable, `status` tolerated
 two failures, after which data was unreadable. `pool scrub` and a start on a hung disk never ended.

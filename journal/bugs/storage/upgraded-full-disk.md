@@ -1,6 +1,6 @@
 # A pool that was upgraded on full file systems did not start a second time
 
-**Found** by a model, as a tester. After the second start, most groups were not served. 0.4.0 has the same fault.
+**Found** by a model, in a test. After the second start, most groups were not served. 0.4.0 has the same fault.
 
 **Cause.** A start never appends to the last segment, whose tail may be torn, so each needs a free one. Directories of earlier releases
 have only the spare file. The first start takes it, and compaction frees nothing if the former head is all live. This release allocates

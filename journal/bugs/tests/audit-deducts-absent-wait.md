@@ -1,6 +1,6 @@
 # The audit excused a commit that had not waited for its worker
 
-**Found by** a model, as a reviewer.
+**Found by** a model, in a review.
 
 **Symptom and cause.** The check of P6 deducted 5 s from every refused commit with a flushed rank in its `with` block, also if
 another failure had refused it before the wait.

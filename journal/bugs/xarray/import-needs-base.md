@@ -1,6 +1,6 @@
 # An import asked for a base
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** The export of step 2 could not be imported into its run with steps 1 to 3 if a variable was incremental.
 

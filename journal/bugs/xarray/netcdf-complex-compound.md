@@ -1,6 +1,6 @@
 # An export lost a compound type with the members `r` and `i`
 
-**Found** by a model as a tester. The exported variable had an extra dimension instead.
+**Found** by a model in a test. The exported variable had an extra dimension instead.
 
 **Cause.** h5py reads that type as complex, and the export encoded it like any complex variable.
 

@@ -1,6 +1,6 @@
 # NetCDF transfers missed concurrent changes of files
 
-**Found** by a model as a tester.
+**Found** by a model in a test.
 
 | symptom | cause | fix | case |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A NetCDF manifest was trusted too much, and an export record too little
 
-**Found** by a model as a tester; the record's limit was known.
+**Found** by a model in a test; the record's limit was known.
 
 | symptom | cause | fix | case |
 |---|---|---|---|

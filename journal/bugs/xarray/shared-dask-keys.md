@@ -1,6 +1,6 @@
 # Different datasets shared their Dask tasks
 
-**Found** by a model as a tester. Two groups of a checkpoint, a run's coordinates before and after a commit, and a rewritten Zarr
+**Found** by a model in a test. Two groups of a checkpoint, a run's coordinates before and after a commit, and a rewritten Zarr
 dataset each showed the other's values.
 
 **Cause.** xarray derives task names from the arguments of `open_dataset`. Only a run's data variables had unique names.

@@ -1,6 +1,6 @@
 # Assignments starved an xarray append
 
-**Found** by a model, as a tester. Beside two assignments per second to the last, partial chunk of one variable, an append had not returned after 60 s.
+**Found** by a model, in a test. Beside two assignments per second to the last, partial chunk of one variable, an append had not returned after 60 s.
 
 **Cause.** The conditional update of that chunk stayed buffered for up to 1 s, and assignments ignore the shape marker.
 

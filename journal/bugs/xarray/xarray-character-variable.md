@@ -1,6 +1,6 @@
 # A run with an `S1` variable did not open in xarray
 
-**Found** by a model, as a tester. The error reports different dimensions, although all steps have the same.
+**Found** by a model, in a test. The error reports different dimensions, although all steps have the same.
 
 **Cause.** Each step is decoded alone, and xarray concatenates characters only if no other variable of that step has their dimension.
 

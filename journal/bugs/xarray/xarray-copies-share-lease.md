@@ -1,6 +1,6 @@
 # Unpickled xarray datasets can lose their lease
 
-**Found** by a model, as a tester. Retention deleted the steps of an open copy.
+**Found** by a model, in a test. Retention deleted the steps of an open copy.
 
 **Cause.** A process's copies share one lease without a reference count. It is reachable only through `Dataset._close`, which a selection
 of variables drops.

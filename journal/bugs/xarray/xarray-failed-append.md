@@ -1,6 +1,6 @@
 # A failed xarray append left records of fill values
 
-**Found** by a model, as a tester. After a failed Dask task and a repetition of `to_zarr(append_dim=...)`, readers got `[7, 0, 8]`.
+**Found** by a model, in a test. After a failed Dask task and a repetition of `to_zarr(append_dim=...)`, readers got `[7, 0, 8]`.
 
 **Cause.** The shapes were committed before the values.
 

@@ -1,6 +1,6 @@
 # Retention deleted the checkpoints of open datasets
 
-Found by a model, as a tester.
+Found by a model, in a test.
 
 **Symptom.** Reads failed with `EpochReclaimed` after `open_mfdataset(parallel=True)` on Dask's processes, and in a dataset
 of 1,400 steps.

@@ -1,6 +1,6 @@
 # A paused Dask worker delays other appends and resizes
 
-**Found** by a model, as a tester of [a fix](xarray-failed-append.md). An attribute change took 20 s while a worker was stopped for 20 s.
+**Found** by a model, in a test of [a fix](xarray-failed-append.md). An attribute change took 20 s while a worker was stopped for 20 s.
 
 **Cause.** A timer in the caller renews the append's markers, whatever the tasks' progress.
 

@@ -1,12 +1,12 @@
 # A reverted xarray append misaligned a new variable
 
-**Found** by a model, as a tester. After a failed first append to an empty template and its repetition, one variable had an extra record.
+**Found** by a model, in a test. After a failed first append to an empty template and its repetition, one variable had an extra record.
 
 **Cause.** The revert covered only resized arrays, not those that the append or another writer had created.
 
 **Fix.** An append shrinks the arrays that it has created to length 0, and grows them with the others. The shapes now
 [follow the values](xarray-failed-append.md), so an array that another writer adds meanwhile has the old length.
-A model, as a tester, found that a successful Dask append then misaligned that array. The append now lists the group before its commit, and raises
+A model, in a test, found that a successful Dask append then misaligned that array. The append now lists the group before its commit, and raises
 `ConditionFailedError` without adding records if a new array has another length along the dimension.
 
 **Limit.** The listing is no condition of the commit. An array that is created after it has the length that its writer chose, as on any store.

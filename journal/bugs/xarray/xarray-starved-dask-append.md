@@ -1,6 +1,6 @@
 # Other writers starved a Dask append
 
-**Found** by a model, as a tester of [a fix](xarray-paused-dask-worker.md). No release had these bugs.
+**Found** by a model, in a test of [a fix](xarray-paused-dask-worker.md). No release had these bugs.
 
 | symptom | cause | fix | test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # One element of a pointwise xarray selection could not be read
 
-**Found** by a model as a tester: with Dask, the read raised `TypeError`.
+**Found** by a model in a test: with Dask, the read raised `TypeError`.
 
 **Cause.** The backend applied the selection to the lazy source, and xarray cannot index a vectorized result without dimensions again.
 

@@ -1,6 +1,6 @@
 # A Zarr assignment kept writing after it had raised
 
-**Found** by a model as a tester. After a conflict or Ctrl-C, a later acknowledged assignment was overwritten seconds later.
+**Found** by a model in a test. After a conflict or Ctrl-C, a later acknowledged assignment was overwritten seconds later.
 
 **Cause.** Zarr starts a task per chunk, and neither cancels nor awaits the others when one fails.
 

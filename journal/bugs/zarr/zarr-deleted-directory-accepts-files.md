@@ -1,6 +1,6 @@
 # A deleted Zarr directory accepted files, and renames out of it
 
-**Found** by a model, as a tester, before any release. After a deletion at a URL had stopped at its first commit, a process on a mount still had a directory of that tree open.
+**Found** by a model, in a test, before any release. After a deletion at a URL had stopped at its first commit, a process on a mount still had a directory of that tree open.
 It could create files there and move others in, which the later freeing destroyed. It could also move out an array, whose chunks are freed before its document.
 
 **Cause.** A change checked only that its own directory existed.

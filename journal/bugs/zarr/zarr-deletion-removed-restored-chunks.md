@@ -1,6 +1,6 @@
 # An unfinished Zarr deletion removed the chunks of a restored array
 
-**Found** by a model, as a tester. After a killed deletion and a copy of the missing files, a writable `open_array` removed the chunks that had survived.
+**Found** by a model, in a test. After a killed deletion and a copy of the missing files, a writable `open_array` removed the chunks that had survived.
 
 **Cause.** The marker outlived the restore, and each key was judged by its own epoch.
 

@@ -1,6 +1,6 @@
 # Zarr could not free space in a full pool
 
-**Found** by a model as a tester, after [Zarr's operations became atomic](zarr-multi-key-updates.md). Deletions and shrinks raised `NoSpaceError`.
+**Found** by a model in a test, after [Zarr's operations became atomic](zarr-multi-key-updates.md). Deletions and shrinks raised `NoSpaceError`.
 
 **Cause.** They began with a write: a marker, the group's document, or the chunk at the new edge.
 

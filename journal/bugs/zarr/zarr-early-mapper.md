@@ -1,6 +1,6 @@
 # A mapper that preceded the import of Zarr lost appends
 
-**Found** by a model, as a tester. An append through such a mapper erased another process's, and a refused xarray append left variables of different lengths.
+**Found** by a model, in a test. An append through such a mapper erased another process's, and a refused xarray append left variables of different lengths.
 
 **Cause.** The wrappers were installed at the first read, after Zarr had opened its plain store.
 

@@ -1,6 +1,6 @@
 # A process's first `open_array` of a URL failed beside a concurrent creation
 
-**Found** by a model, as a tester. Of 8 new processes that called `open_array(URL, mode="a")`, 4 or 5 raised `ContainsArrayError`.
+**Found** by a model, in a test. Of 8 new processes that called `open_array(URL, mode="a")`, 4 or 5 raised `ContainsArrayError`.
 
 **Cause.** That call creates the file system, which installs the wrappers, so it runs without its own.
 

@@ -1,6 +1,6 @@
 # A Zarr handle keeps its Dask keys after a write (external)
 
-**Found** by a model, as a tester. After `old = from_zarr(z).persist()` and a write to `z`, `from_zarr(z) - old` was 0. A local Zarr directory gives the same result.
+**Found** by a model, in a test. After `old = from_zarr(z).persist()` and a write to `z`, `from_zarr(z) - old` was 0. A local Zarr directory gives the same result.
 
 **Cause.** The handle's [token](zarr-url-dask-keys.md) is chosen only when the array is opened.
 

@@ -1,6 +1,6 @@
 # `zarr.create_hierarchy` was unconditional
 
-**Found** by a model, as a tester. Two calls both created one array, and a new array showed the chunks of a killed deletion.
+**Found** by a model, in a test. Two calls both created one array, and a new array showed the chunks of a killed deletion.
 
 **Cause.** Zarr's `create_nodes` bypasses the wrapped `_save_metadata`.
 

@@ -1,6 +1,6 @@
 # A Zarr hierarchy could not overwrite an array with an implicit group
 
-**Found** by a model, as a tester. `create_hierarchy(overwrite=True)` raised `ContainsArrayError` after it had deleted other nodes.
+**Found** by a model, in a test. `create_hierarchy(overwrite=True)` raised `ContainsArrayError` after it had deleted other nodes.
 
 **Cause.** Zarr does not delete such an array. It overwrites the document, which the conditional creation refuses.
 

@@ -1,6 +1,6 @@
 # Zarr operations were sequences of independent commits
 
-**Found** by a model as a tester; `zarr_stale_write_reappears_after_growth` by a model that read the code.
+**Found** by a model in a test; `zarr_stale_write_reappears_after_growth` by a model that read the code.
 
 **Symptoms.** A refused `resize` had deleted 3,992 of 4,000 elements. A killed append left fill values for good, and a paused
 one overwrote a later append. A slow consolidation of format 2 hid a newer one. Two creations of one array both succeeded.

@@ -1,6 +1,6 @@
 # Zarr on a mount loses concurrent writes to one chunk (external)
 
-**Found** by a model, as a tester. Two processes wrote 200 elements of a chunk, and 104 were stored.
+**Found** by a model, in a test. Two processes wrote 200 elements of a chunk, and 104 were stored.
 
 **Cause.** Zarr's `LocalStore` reads a chunk's file and replaces it unconditionally, as on any file system.
 

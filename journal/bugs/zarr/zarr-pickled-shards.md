@@ -1,6 +1,6 @@
 # An unpickled sharded Zarr array of bytes refused writes
 
-**Found** by a model, as a tester. Dask's worker processes could not write a sharded array of `uint8`.
+**Found** by a model, in a test. Dask's worker processes could not write a sharded array of `uint8`.
 
 **Cause.** Unpickling gives the shard's `bytes` codec a byte order, which the stored document lacks. The handle then counted as that of a replaced array.
 

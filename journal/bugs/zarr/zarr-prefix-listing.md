@@ -1,6 +1,6 @@
 # A Zarr array's size included other arrays
 
-**Found** by a model as a tester. `nbytes_stored` of the array `t` included `time`, and `nchunks_initialized` raised.
+**Found** by a model in a test. `nbytes_stored` of the array `t` included `time`, and `nchunks_initialized` raised.
 
 **Cause.** Zarr passes an array's path, without a slash, as a prefix of keys.
 

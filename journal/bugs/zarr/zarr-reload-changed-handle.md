@@ -1,6 +1,6 @@
 # Reloading Zarr metadata changed the handle, and some writes bypassed it
 
-**Found** by a model as a tester; `zarr_attributes_vanish_during_append` by a model that read the code.
+**Found** by a model in a test; `zarr_attributes_vanish_during_append` by a model that read the code.
 
 **Symptoms.** An attribute change erased a consolidation, hid a subgroup's members, or let a stale `resize` truncate an append.
 `update_attributes_async`, a `CacheStore` and the fused pipeline of newer Zarr versions undid appends.

@@ -1,6 +1,6 @@
 # A rollback made a live Zarr array garbage of an unfinished deletion
 
-**Found** by a model, as a tester. After a killed deletion, an upload below it, a snapshot and a rollback, the uploaded array read as missing, and the next write removed it.
+**Found** by a model, in a test. After a killed deletion, an upload below it, a snapshot and a rollback, the uploaded array read as missing, and the next write removed it.
 
 **Cause.** A rollback gives the marker and all keys one epoch, and every key that was not newer than the marker was garbage.
 

@@ -1,6 +1,6 @@
 # A pickled Zarr store of a discarded snapshot read the backup's values
 
-**Found by** a model, as a tester's lead.
+**Found by** a model, in a test's lead.
 
 **Symptom.** A `ZarrStore` at a snapshot from after a backup was pickled. After the restore, a new process read older values from it.
 

@@ -1,6 +1,6 @@
 # An appender starves a consolidation that outlasts the history window (open)
 
-**Found** by a model, as a tester. With 1,500 arrays, a window of 1 s and two appends per second, a consolidation had no result after 122 s.
+**Found** by a model, in a test. With 1,500 arrays, a window of 1 s and two appends per second, a consolidation had no result after 122 s.
 URLs have this bug since [their consolidation is conditional](zarr-url-consolidation.md).
 
 **Cause.** The pass at one epoch gets `EpochReclaimedError`. The fallback requires every member's document to be unchanged, so each pass conflicts.

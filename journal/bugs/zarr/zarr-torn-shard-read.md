@@ -1,6 +1,6 @@
 # A read of a Zarr shard mixed two versions
 
-**Found** by a model as a tester. While another process wrote other chunks, 50 of 223 reads returned another row's values.
+**Found** by a model in a test. While another process wrote other chunks, 50 of 223 reads returned another row's values.
 
 **Cause.** Zarr reads a shard's index and its chunks by separate requests, each at the latest epoch.
 

@@ -1,6 +1,6 @@
 # An unfinished Zarr deletion affected later arrays
 
-**Found** by a model, as a tester. Each case kills a deletion after its first commit.
+**Found** by a model, in a test. Each case kills a deletion after its first commit.
 
 | case | cause | fix |
 |---|---|---|

@@ -20,7 +20,7 @@ fsspec transaction. Reads are not. A program that edits a chunk's file in place 
 
 **Tests.** `test_zarr_urls.py`, five of whose tests failed before. `test_zarr.py` and `test_zarr_transactions.py` run on both stores.
 
-A model, as a tester, then found that the inherited `clear` stopped after one subdirectory. It is now a deletion of the root
+A model, in a test, then found that the inherited `clear` stopped after one subdirectory. It is now a deletion of the root
 (`zarr_url_clear_leaves_keys`). A quota still refuses a shrink's document (`zarr_url_frees_nothing_above_quota`, open). A file's bytes are an array write,
 which cannot be inline in a commit that also has values. So it has fragments, which their holders refuse before any server has seen that the commit is a bulk removal.
 An exemption needs a flag in the request that stores a fragment, and a bound on its use at each holder. Deleting the chunks first would lose data if the shrink then failed.

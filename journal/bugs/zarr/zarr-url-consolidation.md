@@ -1,6 +1,6 @@
 # A consolidation by URL erased concurrent attribute changes
 
-**Found** by a model, as a tester. Beside `zarr.consolidate_metadata(URL)`, 3 of 60 confirmed attributes of the group remained.
+**Found** by a model, in a test. Beside `zarr.consolidate_metadata(URL)`, 3 of 60 confirmed attributes of the group remained.
 
 **Cause.** The wrapper recognized only store objects, and is not yet installed at a process's first call. So Zarr wrote the group's document unconditionally.
 
