@@ -4,11 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochstore_client::{Pool, PoolFile, Selection, SessionOptions};
-use epochstore_dataset::{CheckpointSelector, CheckpointWriter, DataType, MemoryLayout, Run, VariableDefinition};
+use epochstore_dataset::{
+    CheckpointReader, CheckpointSelector, CheckpointWriter, DataType, MemoryLayout, Run, VariableDefinition,
+};
 use epochstore_local_cluster::TemporaryCluster;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::common::generate_bytes;
 use crate::common::transfer::transfer_checkpoints;
+use crate::exchange::run_exchange;
 use crate::start_cluster;
 
 const LATEST: CheckpointSelector = CheckpointSelector::Latest;
@@ -96,4 +101,42 @@ async fn long_units_are_cut_again_when_servers_are_killed() {
     put_bytes(&writer, "compressible", compressible, false, &mut contents).await;
     writer.commit().await.unwrap();
     verify_contents(&run, &contents).await;
+}
+
+/// Each rank needs a part of every unit. The second put frees logical units 17 to 20, which enclose only long unit 17.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_collective_get_reads_columns_of_short_and_long_units() {
+    const RANK_COUNT: usize = 3;
+    const COLUMN_COUNT_PER_RANK: usize = 1000;
+    const ROW_BYTES: usize = RANK_COUNT * COLUMN_COUNT_PER_RANK;
+    const ROW_COUNT: usize = 90 * MIB / ROW_BYTES;
+    let cluster = start_cluster(7);
+    let pool = connect(&cluster).await;
+    let run = Run::new(pool.create_container("columns", Default::default()).await.unwrap());
+    let writer = run.begin_checkpoint(1, LATEST).await.unwrap();
+    let definition = VariableDefinition::new(DataType::UInt8, &[ROW_COUNT as u64, ROW_BYTES as u64]);
+    let (variable, mut field) =
+        (writer.define_variable("u", definition).await.unwrap(), vec![0; ROW_COUNT * ROW_BYTES]);
+    for (seed, rows) in [(0, 0..ROW_COUNT), (1, 67 * MIB / ROW_BYTES..85 * MIB / ROW_BYTES)] {
+        let bytes = generate_bytes(seed, rows.len() * ROW_BYTES);
+        let slab = Selection::new(&[rows.start as u64, 0], &[rows.len() as u64, ROW_BYTES as u64]).into();
+        variable.put(&slab, &bytes, &MemoryLayout::Dense).await.unwrap();
+        field[rows.start * ROW_BYTES..rows.end * ROW_BYTES].copy_from_slice(&bytes);
+    }
+    writer.commit().await.unwrap();
+
+    let (checkpoint, mut ranks, mut gets) = (run.open_checkpoint(LATEST).await.unwrap(), Vec::new(), Vec::new());
+    for first_column in (0..ROW_BYTES as u64).step_by(COLUMN_COUNT_PER_RANK) {
+        let reader = CheckpointReader::attach(&pool, checkpoint.export_handle()).unwrap();
+        reader.defer_gets();
+        let slab = Selection::new(&[0, first_column], &[ROW_COUNT as u64, COLUMN_COUNT_PER_RANK as u64]).into();
+        let buffer = vec![0xaa; ROW_COUNT * COLUMN_COUNT_PER_RANK];
+        gets.push(reader.open_variable("u").await.unwrap().start_get(&slab, buffer, &MemoryLayout::Dense).unwrap());
+        ranks.push(reader);
+    }
+    run_exchange(&mut StdRng::seed_from_u64(1), &ranks).await.unwrap();
+    for (rank, get) in gets.into_iter().enumerate() {
+        let expected = Vec::from_iter(field.chunks(COLUMN_COUNT_PER_RANK).skip(rank).step_by(RANK_COUNT)).concat();
+        assert!(get.wait_for_buffer().await.unwrap() == expected, "the columns of rank {rank} differ");
+    }
 }
