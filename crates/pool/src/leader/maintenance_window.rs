@@ -83,6 +83,8 @@ impl Leader {
             _ => return Ok(()),
         };
         let change = change?;
+        // A request that `check_maintenance` has passed on because of this window must not find it removed.
+        let _exclusive = self.exclusion_lock.lock().await;
         tracing::info!(?change, "ending the maintenance window");
         self.commit_operation(Operation::ChangeServers(change)).await.map(drop)
     }
