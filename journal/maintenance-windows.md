@@ -42,10 +42,19 @@ The runs alternated, with the dev profile, on tmpfs and on four cores of a host 
 | silent | unannounced | 1,781, 1,777, 1,779 | 3,244, 3,126, 3,185 | 1.38, 3.69, 1.99 |
 | | in a window | 33, 29, 31 | 0, 0, 0 | 0.08, 0.49, 0.23 |
 
-The longest round includes the commands that begin and end the window. The indexes were small, so the time to move large ones was not measured.
+The longest round includes the commands that begin and end the window. The indexes were small.
 
 The simulator's seeds with windows found an older defect. A handle's validation at the pool time counted that epoch as seen before any group had closed it. After a power loss it was in
 a restart gap of all groups, so a read at the session's seen epoch was refused. The validation now closes it first.
+
+An independent test on real processes found two defects in the admission:
+
+- The leader omits its checks while a window exists, because the request then prolongs it or is refused. If that window was removed between the check and the commit, a
+  rack with three holders of a stripe was told that it can stop. The steps that end a window now take the lock of the checks.
+- While the rack still ran, a drain counted its servers among the five that must remain. Voters then returned to the rack, and with 15+3 too few servers were left for a stripe.
+
+With 2,000,000 index entries on 16 servers, with the dev profile on four shared cores, each command took 21 to 24 s. The longest checkpoint meanwhile took 1.3 s at a
+window's start and the stop, and 2.9 s at its end. An unannounced stop of another rack delayed a read of the stored data by 22 s.
 
 ## Limits
 

@@ -409,13 +409,18 @@ impl ServerTable {
         let is_up = |index: &usize| self.map.servers[*index].state.is_up();
         let is_assigned = |index: &usize| self.records[*index].assigned_state == ServerState::Up;
         let others = (0..self.records.len()).filter(|index| !indexes.contains(index));
-        // Servers that are down count as remaining only if the request removes none that is up.
-        let remaining_count =
-            if indexes.iter().any(is_up) { others.filter(is_up).count() } else { others.filter(is_assigned).count() };
+        let window = self.map.get_maintenance_window().filter(|window| !window.is_ending);
+        let may_stop = |index: &usize| window.is_some_and(|window| window.servers.contains(&ServerId(*index as u32)));
+        // Servers that are down or may stop count as remaining only if the request removes none that is up.
+        let remaining_count = match indexes.iter().any(is_up) {
+            true => others.filter(|index| is_up(index) && !may_stop(index)).count(),
+            false => others.filter(is_assigned).count(),
+        };
         if remaining_count < SERVER_COUNT_MIN && !indexes.is_empty() {
+            let remedy = if window.is_some() { "end the maintenance or extend the pool" } else { "extend the pool" };
             return Err(Error::InvalidArgument(format!(
                 "removing servers {indexes:?} would leave {remaining_count} servers, and a pool needs \
-                 {SERVER_COUNT_MIN}; extend the pool first"
+                 {SERVER_COUNT_MIN}; {remedy} first"
             )));
         }
         Ok(())

@@ -55,3 +55,13 @@ fn a_window_expires_at_its_latest_end_time_in_two_steps_that_deltas_carry() {
         assert_eq!(&copy, &**state.get_map().unwrap());
     }
 }
+
+#[test]
+fn running_servers_of_a_window_do_not_count_as_remaining_after_a_drain() {
+    let mut state = create_window();
+    let create_drain = |last_server| PoolRequest::Drain((4..=last_server).map(ServerId).collect());
+    assert_refused(&mut state, create_drain(15), "would leave 4 servers, and a pool needs 5; end the maintenance");
+    state.execute_request(NOW, &create_drain(14)).unwrap();
+    state.execute_request(NOW, &PoolRequest::EndMaintenance(make_ids(&[0, 1, 2]))).unwrap();
+    state.execute_request(NOW, &create_drain(15)).unwrap();
+}
