@@ -95,8 +95,7 @@ def run_audit() -> int:
             ),
             arguments.large_index,
             arguments.compressible,
-            # Until its witness has the index, a group tolerates only two failures.
-            3 if arguments.redundancy.lower().endswith(("+3", "4x")) and not arguments.large_index else 2,
+            3 if arguments.redundancy.lower().endswith(("+3", "4x")) else 2,
         )
         try:
             record_history(settings)

@@ -38,6 +38,7 @@ _SLOW_LINK_MBIT_RATE = 20
 _LOSS_PERCENT = 15
 _SLOW_STATE_TIMEOUT_SECONDS = 10.0
 _FLAP_COUNT = 6
+_WITNESS_FAILURE_COUNT_MAX = 2
 
 
 def _disconnect_servers(
@@ -50,7 +51,8 @@ class FaultInjector:
     """Injects one fault at a time. Without `servers`, it has client faults only.
 
     With `has_prior_failover`, another server restarts or starts to drain just before each server fault.
-    `failure_count` servers fail together.
+    `failure_count` servers fail together. A group with a witness tolerates only two, so a fault with three has either
+    no prior failover or one server less.
     """
 
     def __init__(
@@ -62,7 +64,8 @@ class FaultInjector:
         has_prior_failover: bool,
         failure_count: int,
     ) -> None:
-        self._has_prior_failover, self._failure_count = has_prior_failover, failure_count
+        self._has_prior_failover, self._failure_count_max = has_prior_failover, failure_count
+        self._failure_count = failure_count
         self._log, self._clients, self._servers = log, clients, servers
         self._generator = random.Random(seed)
 
@@ -86,9 +89,13 @@ class FaultInjector:
     @contextlib.contextmanager
     def _start_prior_failover(self, servers: LocalServers, name: str, index: int) -> Iterator[None]:
         """Change some groups' replicas, and enter the block before their backfills, with no server down."""
-        if not self._has_prior_failover:
+        self._failure_count = self._failure_count_max
+        if not self._has_prior_failover or (
+            self._failure_count > _WITNESS_FAILURE_COUNT_MAX and name not in SLOW_FAULTS and self._generator.random() < 0.5
+        ):
             yield
             return
+        self._failure_count = _WITNESS_FAILURE_COUNT_MAX
         # A drain leaves a pool with one server less, which the other faults and the smallest pools cannot spare.
         is_drain = servers.count > 8 and name not in ("drain", "kill-twice") and self._generator.random() < 0.5
         if is_drain:

@@ -44,7 +44,7 @@ def choose_victims(status, count):
     return [*voters[:2], *others][:count]
 
 
-def list_tolerances(status, key="tolerated_failure_count"):
+def list_tolerances(status, key="tolerated_failure_count_with_quorum"):
     return {container["name"]: container[key] for container in status["containers"]}
 
 

@@ -149,10 +149,11 @@ pub struct ContainerSpace {
     pub name: Option<String>,
     /// Its redundancy, such as `16+2`. Absent like `name`.
     pub redundancy: Option<String>,
-    /// Lower bound of the further servers that can fail at once with its data still readable. A count of 3 excludes the
-    /// failure of three [`PoolStatus::service_voters`], after which the data is intact, but the pool does not serve.
+    /// Lower bound of the further servers, whichever they are, that can fail at once with it still readable and writable.
     pub tolerated_failure_count: usize,
-    /// The same for whole fault domains, whichever they are, and without an exception.
+    /// The same if at most two of those servers are [`PoolStatus::service_voters`]. Only this count reaches 3.
+    pub tolerated_failure_count_with_quorum: usize,
+    /// The same for whole fault domains, whichever they are.
     pub tolerated_domain_failure_count: usize,
     /// Its history window.
     pub history_window_seconds: f64,
@@ -483,6 +484,10 @@ mod tests {
 
     /// Returns a healthy pool of six servers, of which each leads one group with ten index entries.
     fn make_pool() -> (PoolMap, Vec<ServerStatus>) {
+        make_pool_with_servers(6)
+    }
+
+    fn make_pool_with_servers(server_count: u16) -> (PoolMap, Vec<ServerStatus>) {
         let entry = ServerEntry {
             address: String::new(),
             fault_domain: String::new(),
@@ -490,10 +495,14 @@ mod tests {
             incarnation: Incarnation(1),
             changed_version: MAP_VERSION,
         };
-        let parameters = PoolParameters { pool: PoolId(1), group_count: 6, initial_server_count: 6 };
-        let map = PoolMap { parameters, version: MAP_VERSION, servers: vec![entry; 6], table: None };
+        let parameters = PoolParameters {
+            pool: PoolId(1),
+            group_count: server_count.into(),
+            initial_server_count: server_count.into(),
+        };
+        let map = PoolMap { parameters, version: MAP_VERSION, servers: vec![entry; server_count.into()], table: None };
         let usage = ContainerUsage { container: ContainerId(1), index_entry_count: 10, ..Default::default() };
-        let reports = (0..6).map(|index| ServerStatus {
+        let reports = (0..server_count).map(|index| ServerStatus {
             instance: map.get_instance(ServerId(index.into())).unwrap(),
             map_version: MAP_VERSION,
             storage: StorageStatus { commit_latency_microseconds: 20_000, ..Default::default() },
@@ -548,12 +557,24 @@ mod tests {
             (|map, _| map.servers[5].state = ServerState::Draining, [2, 2, 2]),
         ];
         for (inject_fault, expected_counts) in faults {
-            let (mut map, mut reports) = make_pool();
+            let (mut map, mut reports) = make_pool_with_servers(7);
             inject_fault(&mut map, &mut reports);
             let status = aggregate_with_service(&map, &reports);
-            let [two, three] = [0, 1].map(|index| status.containers[index].tolerated_failure_count);
+            let [two, three] = [0, 1].map(|index| status.containers[index].tolerated_failure_count_with_quorum);
             assert_eq!([status.tolerated_failure_count, two, three], expected_counts);
+            // Any three servers can be three of the five voters.
+            assert_eq!([0, 1].map(|index| status.containers[index].tolerated_failure_count), [two, three.min(2)]);
             assert!(status.containers[1].tolerated_domain_failure_count <= three.min(2));
+        }
+    }
+
+    #[test]
+    fn tolerated_failures_leave_four_servers_for_writes_with_three_parities() {
+        for (server_count, expected_count) in [(5, 1), (6, 2), (7, 3)] {
+            let (map, reports) = make_pool_with_servers(server_count);
+            let containers = aggregate_with_service(&map, &reports).containers;
+            assert_eq!([0, 1].map(|index| containers[index].tolerated_failure_count_with_quorum), [2, expected_count]);
+            assert!(containers[1].tolerated_domain_failure_count <= expected_count);
         }
     }
 

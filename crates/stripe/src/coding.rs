@@ -21,6 +21,11 @@ pub(crate) fn encode_row(data: &[&[u8]], parities: &mut [&mut [u8]]) -> [u32; ME
     if let Some(crcs) = fused::try_encode_row(data, parities) {
         return crcs;
     }
+    encode_row_in_passes(data, parities)
+}
+
+/// Like [`encode_row`], on any processor.
+fn encode_row_in_passes(data: &[&[u8]], parities: &mut [&mut [u8]]) -> [u32; MEMBER_COUNT_MAX] {
     // The checksum pass reads the row from memory, and the parity pass reads it again from the L2 cache.
     let mut crcs = [0; MEMBER_COUNT_MAX];
     crcs.iter_mut().zip(data).for_each(|(crc, block)| *crc = compute_crc32c(block));
@@ -96,5 +101,33 @@ impl Decoder {
     /// Overwrites `outputs` with the target blocks of a `row` that has this decoder's loss pattern.
     pub(crate) fn decode_row(&self, row: &[Option<&[u8]>], outputs: &mut [&mut [u8]]) {
         self.coder.recover_with(&self.plan, row, outputs).expect("the blocks of one row have equal lengths");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngCore, SeedableRng};
+
+    use super::*;
+
+    /// The other tests reach the portable encoder only with rows under 64 bytes, if the processor has the fused kernel.
+    #[test]
+    fn portable_encoder_matches_the_selected_one() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for parity_count in PARITY_COUNT_MIN..=PARITY_COUNT_MAX {
+            for data_count in 2..=MEMBER_COUNT_MAX - parity_count {
+                for length in (1..=193).chain([4095, 4096, 17_477]) {
+                    let mut payload = vec![0u8; data_count * length];
+                    rng.fill_bytes(&mut payload);
+                    let data = Vec::from_iter(payload.chunks(length));
+                    let [selected, portable] = [encode_row, encode_row_in_passes].map(|encode| {
+                        let mut parities = vec![0xa5; parity_count * length];
+                        (encode(&data, &mut Vec::from_iter(parities.chunks_mut(length))), parities)
+                    });
+                    assert!(selected == portable, "{data_count}+{parity_count} differs at length={length}");
+                }
+            }
+        }
     }
 }

@@ -225,7 +225,12 @@ fn format_container_row(space: &ContainerSpace) -> [String; 8] {
         space.snapshot_count.to_string(),
         format_quota(space.quota_bytes),
         space.redundancy.clone().unwrap_or_else(|| "-".into()),
-        space.tolerated_failure_count.to_string(),
+        match (space.tolerated_failure_count, space.tolerated_failure_count_with_quorum) {
+            (count, quorum_count) if quorum_count > count => {
+                format!("{count}, or {quorum_count} unless all are voters")
+            }
+            (count, _) => count.to_string(),
+        },
     ]
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     ContainerId, ContainerRecord, DownCounts, FailureUnit, GroupStatus, PARITY_COUNT_MAX, PARITY_COUNT_MIN, ServerId,
-    StripeTolerance, UP_COUNT_MIN, VOTER_COUNT,
+    StripeTolerance, VOTER_COUNT,
 };
 
 use super::PoolStatus;
@@ -61,13 +61,15 @@ impl PoolStatus {
         for record in records.iter().filter(|record| !self.containers_with_lost_index.contains(&record.name)) {
             if let Ok(index) = self.containers.binary_search_by_key(&record.id, |space| space.id) {
                 let (space, parity_count) = (&mut self.containers[index], record.options.redundancy.parity_count);
-                [space.tolerated_failure_count, space.tolerated_domain_failure_count] =
+                [space.tolerated_failure_count_with_quorum, space.tolerated_domain_failure_count] =
                     compute_counts((Included(record.id), Included(record.id)), parity_count.into());
+                space.tolerated_failure_count = space.tolerated_failure_count_with_quorum.min(VOTER_COUNT / 2);
             }
         }
     }
 
-    /// Returns how many failures, up to `parity_count`, leave the pool serving. Three that all are voters do not.
+    /// Returns how many failures, up to `parity_count`, leave the pool serving reads and writes with that many parities.
+    /// Three that all are voters do not.
     fn compute_service_bounds(
         &self,
         placement: &Placement,
@@ -84,7 +86,8 @@ impl PoolStatus {
         ];
         let members = self.servers.iter().filter(|server| server.state.is_up() && server.storage.is_some());
         let members = Vec::from_iter(members.map(|server| server.id));
-        let spare_member_count = members.len().saturating_sub(UP_COUNT_MIN);
+        // The narrowest stripe has one data fragment.
+        let spare_member_count = members.len().saturating_sub(1 + parity_count);
         // Tolerated domains have at most `parity_count` members of a group, so they matter only with fewer spare servers.
         let member_counts = match spare_member_count >= parity_count {
             true => [parity_count; 2],
