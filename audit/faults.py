@@ -91,7 +91,9 @@ class FaultInjector:
         """Change some groups' replicas, and enter the block before their backfills, with no server down."""
         self._failure_count = self._failure_count_max
         if not self._has_prior_failover or (
-            self._failure_count > _WITNESS_FAILURE_COUNT_MAX and name not in SLOW_FAULTS and self._generator.random() < 0.5
+            self._failure_count > _WITNESS_FAILURE_COUNT_MAX
+            and name not in SLOW_FAULTS
+            and self._generator.random() < 0.5
         ):
             yield
             return

@@ -495,11 +495,8 @@ mod tests {
             incarnation: Incarnation(1),
             changed_version: MAP_VERSION,
         };
-        let parameters = PoolParameters {
-            pool: PoolId(1),
-            group_count: server_count.into(),
-            initial_server_count: server_count.into(),
-        };
+        let parameters =
+            PoolParameters { pool: PoolId(1), group_count: server_count, initial_server_count: server_count.into() };
         let map = PoolMap { parameters, version: MAP_VERSION, servers: vec![entry; server_count.into()], table: None };
         let usage = ContainerUsage { container: ContainerId(1), index_entry_count: 10, ..Default::default() };
         let reports = (0..server_count).map(|index| ServerStatus {
