@@ -56,7 +56,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [fsspec-shared-text-file](fsspec/fsspec-shared-text-file.md): Threads that shared an fsspec text file lost lines.
 - [fsspec-stale-line-loop](fsspec/fsspec-stale-line-loop.md): A loop over a binary file returned overwritten lines.
 - [fsspec-stale-readline](fsspec/fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
-- [fsspec-text-buffer](fsspec/fsspec-text-buffer.md): An fsspec file in text mode returns stale bytes (open).
+- [fsspec-text-buffer](fsspec/fsspec-text-buffer.md): An fsspec file in text mode returns stale bytes (external).
 - [fsspec-torn-line](fsspec/fsspec-torn-line.md): A long line of an fsspec file mixed two writes.
 - [mapper-key-patterns](fsspec/mapper-key-patterns.md): A mapper's missing key was a pattern.
 
@@ -149,7 +149,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 - [calls-during-exit](native/calls-during-exit.md): Calls failed in exit handlers.
 - [fortran-application-flags](native/fortran-application-flags.md): The Fortran module crashed with two compiler flags.
-- [fortran-deferred-length-section](native/fortran-deferred-length-section.md): gfortran passes other elements for a section of a `character(:)` array (open).
+- [fortran-deferred-length-section](native/fortran-deferred-length-section.md): gfortran passes other elements for a section of a `character(:)` array (external).
 - [fortran-descriptors](native/fortran-descriptors.md): Fortran calls transferred the wrong elements.
 - [fortran-get-overwrites-halo](native/fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
 - [fortran-name-with-nul](native/fortran-name-with-nul.md): A NUL truncated a Fortran name.
