@@ -254,7 +254,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [sequential-stop](recovery/sequential-stop.md): A pool that was stopped server by server needed the last three to start.
 - [silent-loss-in-recovery](recovery/silent-loss-in-recovery.md): `pool recover` lost changes silently.
 - [split-after-recovery](recovery/split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
-- [traceless-recovery](recovery/traceless-recovery.md): `pool recover` undoes a change of which no server has a trace (open).
+- [traceless-recovery](recovery/traceless-recovery.md): `pool recover` undoes a change of which no server has a trace (external).
 
 ## security
 
@@ -265,7 +265,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [restore-hides-credentials](security/restore-hides-credentials.md): After a restore, later credentials worked but were not listed.
 - [revocation-in-wrong-pool](security/revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
 - [server-impersonation](security/server-impersonation.md): A holder of a credential could impersonate a server.
-- [undetectable-conflicts](security/undetectable-conflicts.md): Wrong results that come from missing information (open).
+- [undetectable-conflicts](security/undetectable-conflicts.md): Wrong results that come from missing information (external).
 - [unlisted-credentials](security/unlisted-credentials.md): Working credentials were not listed.
 
 ## storage

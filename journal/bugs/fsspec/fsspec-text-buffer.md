@@ -1,4 +1,4 @@
-# An fsspec file in text mode returns stale bytes (open)
+# An fsspec file in text mode returns stale bytes (external)
 
 **Found** by a model, in a test. `readline` returned a line 4 s after its overwrite.
 

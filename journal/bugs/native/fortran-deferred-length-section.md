@@ -1,4 +1,4 @@
-# gfortran passes other elements for a section of a `character(:)` array (open)
+# gfortran passes other elements for a section of a `character(:)` array (external)
 
 **Found** by a model, in a test. A put of `texts(3:4)` succeeds and stores elements 1 and 2 with gfortran 12, or 2 and 3 with 15.2
 at a length of 2. Dimension names are wrong in the same way.

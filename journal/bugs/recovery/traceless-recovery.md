@@ -1,4 +1,4 @@
-# `pool recover` undoes a change of which no server has a trace (open)
+# `pool recover` undoes a change of which no server has a trace (external)
 
 **Found by** a model, in a test. Three of five servers lose their disks, and two get disks from before a revocation. The command
 succeeds, and the credential works again.

@@ -1,4 +1,4 @@
-# Wrong results that come from missing information (open)
+# Wrong results that come from missing information (external)
 
 **Found** by a model, in a test. The manual described them, and the known issues did not.
 
