@@ -46,6 +46,9 @@ GiB/s as the median and range of 9 alternating runs; the third column has 4.
 [fused kernel](fused-encoding.md) for the library's scalar tail. The kernel now ends with a masked vector, which also helps 16+2 at odd lengths.
 Decoding three fragments of a 4 MiB stripe runs at 5.9 GiB/s, and two of 16+2 at 7.7, as before.
 
+The portable encoder, with rows of 16 KiB per fragment from memory, ran at 5.0, 5.1 and 5.0 GiB/s for 16+2, and 4.1, 4.4 and 4.6 for 15+3. The processors that have AVX-512 and
+VPCLMULQDQ, from Ice Lake and Zen 4 on, all have GFNI too, so that requirement moves none of them to it.
+
 ## Stripe sizes
 
 Writes were cut at 256 KiB per data fragment, which is 3.75 MiB at 15+3. Every 4 MiB unit of a checkpoint therefore became two stripes, with twice the messages
@@ -56,6 +59,12 @@ largest 15+3 stripe of 7.5 MiB, so it is two stripes of 4 MiB, and 15+3 does not
 
 A reader used to discard the first parity of a decoding that failed the writer's checksums. With two lost data fragments and a wrong Q, it would discard P,
 then Q, and give up although P and R suffice. The first choice is now withdrawn if the next failure shares another parity with it.
+
+## The tolerance that `status` shows
+
+It first showed 3 for such a container, although three voters stop the pool, and 2 in a pool of five, although two failures leave too few servers for a write.
+Operators stop servers on that figure, so it now holds for any servers and for writes, and is at most 2. A second figure reaches 3, and names its condition.
+A witness already lowered both by one.
 
 ## What stays at two
 
