@@ -76,10 +76,15 @@ def limit_ports(mbit_rates: Mapping[int, int]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def delay_servers(
-    servers: ServerProcesses, indexes: Sequence[int], delay_seconds: float, growth: float = DELAY_GROWTH
+    servers: ServerProcesses,
+    indexes: Sequence[int],
+    delay_seconds: float,
+    growth: float = DELAY_GROWTH,
+    is_lossless: bool = False,
 ) -> Iterator[None]:
     """During the block, the servers send through one queue that other traffic fills. It then also drops packets.
 
+    If `is_lossless`, the servers' own packets lengthen the delay instead.
     Unlike netem, this needs no further kernel module. The servers must have group ids.
     """
     queue, is_finished = Queue(SENDING_DEVICE, 1, bursts="burst 16k cburst 16k"), threading.Event()
@@ -97,7 +102,8 @@ def delay_servers(
                     sent_bytes += sender.sendto(bytes(1000), sender.getsockname())
 
     root_command = f"qdisc add dev {SENDING_DEVICE} root handle 1: htb direct_qlen 100000"
-    leaf_command = f"qdisc add dev {SENDING_DEVICE} parent 1:1 bfifo limit {queue_bytes}"
+    limit_bytes = LOSSLESS_QUEUE_KIB << 10 if is_lossless else queue_bytes
+    leaf_command = f"qdisc add dev {SENDING_DEVICE} parent 1:1 bfifo limit {limit_bytes}"
     run_tc_commands([root_command, queue.format_rate_command(DELAYED_BYTES_PER_SECOND * 8 / 1e6), leaf_command])
     groups, ports = format_sets(servers, indexes)
     replace_table("delays", output=[f"meta skgid {groups} th dport != {ports} meta priority set 1:1"])

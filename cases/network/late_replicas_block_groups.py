@@ -1,7 +1,7 @@
 """Small writes to all groups must succeed while two racks of nine answer pings seconds late, and their TCP hardly advances.
 
 A log record needs all four replicas, so each group with one in those racks waits until the map replaces it. The racks must be
-marked down, and no other server. The pool service's leader is in neither.
+marked down or slow, and no other server. The pool service's leader is in neither.
 Promises: FM1, FM3, FM13. Kind: two overloaded hosts stop groups.
 """
 
@@ -12,7 +12,7 @@ import epochstore
 from harness.loopback_links import delay_servers
 from harness.namespaces import enter_network_namespace
 from harness.packet_filters import mark_connections, set_packet_rules
-from rack_support import CHUNK_BYTES, GroupedRackPool, list_excluded_servers
+from rack_support import CHUNK_BYTES, GroupedRackPool, list_avoided_servers, list_excluded_servers
 from support import assert_equal, assert_true, run_case
 
 RACK_COUNT = 9
@@ -53,7 +53,7 @@ def check_behaviour(pool):
         mark_connections(
             servers, [indexes], f"ct mark 1 meta l4proto tcp numgen random mod 100 < {TCP_LOSS_PERCENT} drop"
         )
-        while not durations or not set(indexes) <= set((servers.get_status() or {}).get("down_servers", [])):
+        while not durations or not set(indexes) <= list_avoided_servers(servers.get_status()):
             write_time = time.monotonic()
             assert_equal(write_all_groups(array, b"round %d" % len(durations)), [], "errors")
             durations.append(time.monotonic() - write_time)

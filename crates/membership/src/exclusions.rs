@@ -183,13 +183,16 @@ impl SuspectTable {
         }
     }
 
+    /// Returns whether the last exclusion of `instance` was for lateness.
+    pub fn is_excluded_as_late(&self, instance: ServerInstance) -> bool {
+        let exclusion = self.exclusions.get(&instance.server);
+        exclusion.is_some_and(|it| it.instance == instance && it.failure_kind == FailureKind::Late)
+    }
+
     /// Returns how soon `instance` must answer a ping to be readmitted. Its own late answers do not extend that time.
     pub fn choose_readmission_timeout(&self, instance: ServerInstance, common_timeout: Duration) -> Duration {
-        match self.exclusions.get(&instance.server).filter(|exclusion| exclusion.instance == instance) {
-            // Other late units would extend the common timeout.
-            Some(Exclusion { failure_kind: FailureKind::Late, .. }) => RESPONSE_TIMEOUT_MIN,
-            _ => common_timeout,
-        }
+        // Other late units would extend the common timeout.
+        if self.is_excluded_as_late(instance) { RESPONSE_TIMEOUT_MIN } else { common_timeout }
     }
 
     /// Starts the period in which the readmission delay of `instance` decays.

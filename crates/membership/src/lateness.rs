@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, ServerId, ServerState};
+use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -29,8 +29,10 @@ const WITNESS_LIFETIME_ROUND_COUNT: usize = 64;
 const REPORT_LIFETIME_ROUND_COUNT: usize = 40;
 /// With two pings per suspect and round, this bounds the traffic. Further reports are dropped, and come again.
 const SUSPECT_COUNT_MAX: usize = 128;
-/// Lateness excludes a server only while at most one in this many failure units then has a down server, or as many as may fail.
-const DOWN_UNIT_FRACTION_DIVISOR: usize = 8;
+/// A late server becomes slow only while at most one in this many failure units is then down or late.
+const AVOIDED_UNIT_FRACTION_DIVISOR: usize = 8;
+/// In a small pool, up to this many can be although they exceed the fraction: one per three units, and as many as may fail.
+const AVOIDED_UNIT_ALLOWANCE: usize = 3;
 /// A probe index has the target's id in this many low bits, and the round above them.
 const SERVER_BIT_COUNT: u32 = 32;
 
@@ -156,21 +158,54 @@ fn list_prompt_witnesses(
     if is_prompt { witnesses } else { Vec::new() }
 }
 
-/// Returns those of `late_servers` that the leader marks down. A late server still serves, so it has a smaller budget than
-/// a failed one.
-pub fn choose_late_exclusions(map: &PoolMap, units: &FailureUnits, late_servers: &[ServerId]) -> Vec<ServerId> {
-    let is_down = |server| map.get_server(server).is_some_and(|it| it.state == ServerState::Down && it.has_started());
-    let is_reachable = |server| map.get_server(server).is_some_and(|entry| entry.is_reachable());
-    let iter_servers = || map.iter_servers().map(|(server, _)| server);
-    let unit_count = units.count_units(iter_servers().filter(|&server| is_reachable(server) || is_down(server)));
-    let down_count_max = PARITY_COUNT_MIN.max(unit_count / DOWN_UNIT_FRACTION_DIVISOR);
-    let mut down_units = BTreeSet::from_iter(iter_servers().filter(|&id| is_down(id)).map(|id| units.get_unit(id)));
-    let is_allowed = |&server: &ServerId| {
-        let unit = units.get_unit(server);
-        is_reachable(server)
-            && (down_units.contains(&unit) || down_units.len() < down_count_max && down_units.insert(unit))
+/// Returns the new states of those `late_servers` that the leader avoids, within the budget of failure units.
+///
+/// The fragments of a `Down` server count as lost. So a server becomes `Slow` instead, if a stripe could otherwise have
+/// more down holders than parities.
+pub fn choose_late_states(
+    map: &PoolMap,
+    units: &FailureUnits,
+    late_servers: &[ServerId],
+) -> Vec<(ServerId, ServerState)> {
+    let (mut unit_sizes, mut down_counts) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+    for (server, entry) in map.iter_servers() {
+        let is_down = entry.state == ServerState::Down && entry.has_started();
+        if is_down || entry.is_reachable() {
+            *unit_sizes.entry(units.get_unit(server)).or_default() += 1;
+        }
+        if is_down {
+            *down_counts.entry(units.get_unit(server)).or_default() += 1;
+        }
+    }
+    let server_count: usize = unit_sizes.values().sum();
+    // A group's members are spread evenly over the units, or in proportion to their sizes.
+    let count_holders_max = |unit: &ServerId| {
+        MEMBER_COUNT_MAX.div_ceil(unit_sizes.len()).max((MEMBER_COUNT_MAX * unit_sizes[unit]).div_ceil(server_count))
     };
-    late_servers.iter().copied().filter(is_allowed).collect()
+    let allowance = (unit_sizes.len() / 3).clamp(PARITY_COUNT_MIN, AVOIDED_UNIT_ALLOWANCE);
+    let avoided_count_max = allowance.max(unit_sizes.len() / AVOIDED_UNIT_FRACTION_DIVISOR);
+    let reachable = late_servers.iter().filter_map(|&server| {
+        map.get_server(server).filter(|entry| entry.is_reachable()).map(|entry| (server, entry.state))
+    });
+    let slow = reachable.clone().filter(|(_, state)| *state == ServerState::Slow);
+    let slow_units = slow.map(|(server, _)| units.get_unit(server));
+    let mut avoided_units = BTreeSet::from_iter(slow_units.chain(down_counts.keys().copied()));
+    let choose_state = |(server, state): (ServerId, ServerState)| {
+        let (unit, mut new_counts) = (units.get_unit(server), down_counts.clone());
+        *new_counts.entry(unit).or_default() += 1;
+        let down_holder_count: usize = new_counts.iter().map(|(unit, count)| count_holders_max(unit).min(*count)).sum();
+        let new_state = if down_holder_count <= PARITY_COUNT_MIN {
+            down_counts = new_counts;
+            ServerState::Down
+        } else {
+            let is_allowed = avoided_units.contains(&unit) || avoided_units.len() < avoided_count_max;
+            let is_changed = state.is_up() && state != ServerState::Slow && !map.is_in_maintenance(server);
+            (is_allowed && is_changed).then_some(ServerState::Slow)?
+        };
+        avoided_units.insert(unit);
+        Some((server, new_state))
+    };
+    reachable.filter_map(choose_state).collect()
 }
 
 #[cfg(test)]
@@ -224,14 +259,39 @@ mod tests {
         assert_eq!(Vec::from_iter(monitor.suspects.keys().map(|server| server.0)), [5, 10, 15, 20, 25, 30, 35]);
     }
 
+    /// Returns the servers that become down, and those that become slow.
+    fn choose_states(map: &PoolMap, late_servers: &[u32]) -> [Vec<u32>; 2] {
+        let late_servers = Vec::from_iter(late_servers.iter().copied().map(ServerId));
+        let states = choose_late_states(map, &FailureUnits::new(map), &late_servers);
+        [ServerState::Down, ServerState::Slow]
+            .map(|expected| states.iter().filter(|(_, state)| *state == expected).map(|(server, _)| server.0).collect())
+    }
+
     #[test]
     fn budget_counts_the_units_that_are_already_down() {
-        for (domain_count, expected) in [(10, vec![1, 13]), (40, vec![1, 2, 13, 4])] {
+        let cases = [(10, [vec![13], vec![1, 2]]), (20, [vec![1], vec![2]]), (40, [vec![1], vec![2, 13, 4]])];
+        for (domain_count, expected) in cases {
             let mut map = build_map(40, domain_count);
             map.servers[3].state = ServerState::Down;
-            let late_servers = [1, 2, 3, 13, 4, 5].map(ServerId);
-            let actual = choose_late_exclusions(&map, &FailureUnits::new(&map), &late_servers);
-            assert_eq!(Vec::from_iter(actual.into_iter().map(|server| server.0)), expected);
+            let late_servers = if domain_count == 10 { [13, 1, 2, 3, 4, 5] } else { [1, 2, 3, 13, 4, 5] };
+            assert_eq!(choose_states(&map, &late_servers), expected, "domain_count={domain_count}");
         }
+    }
+
+    #[test]
+    fn no_stripe_gets_more_down_holders_than_parities() {
+        // A stripe has two fragments in each of nine racks, one in each of 18, and six in each of three.
+        assert_eq!(choose_states(&build_map(27, 9), &[0, 9, 18, 1, 10, 19]), [vec![0, 9, 18], vec![1, 10, 19]]);
+        assert_eq!(choose_states(&build_map(36, 18), &[0, 18, 1, 19, 2]), [vec![0, 18, 1, 19], vec![2]]);
+        assert_eq!(choose_states(&build_map(12, 3), &[0, 3, 6, 9]), [vec![0, 3], vec![6, 9]]);
+        assert_eq!(choose_states(&build_map(8, 8), &[0, 1, 2]), [vec![0, 1], vec![]]);
+    }
+
+    #[test]
+    fn late_slow_servers_count_towards_the_budget_and_are_not_marked_again() {
+        let mut map = build_map(32, 32);
+        let states = [ServerState::Down, ServerState::Down, ServerState::Slow, ServerState::Slow];
+        map.servers.iter_mut().zip(states).for_each(|(entry, state)| entry.state = state);
+        assert_eq!(choose_states(&map, &[4, 5, 2]), [vec![], vec![4]]);
     }
 }

@@ -59,9 +59,12 @@ impl<Batch: Default + Send + 'static, Output: Clone + Send + Sync + 'static> Coa
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
     use std::time::Duration;
 
     use futures::future::join_all;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
     use tokio::time::{Instant, sleep, sleep_until, timeout};
 
     use super::*;
@@ -80,6 +83,35 @@ mod tests {
             coalescer.join_round(|batch| batch.push(input), run_round).await.unwrap()
         };
         assert_eq!(join_all([0, 1, 2, 5].map(call)).await, [&[0][..], &[1, 2], &[1, 2], &[5]]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn result_is_of_a_round_after_the_call_despite_cancellations_and_failures() {
+        let (coalescer, rng) = (&Coalescer::<Vec<u32>, _>::default(), &mut StdRng::seed_from_u64(1));
+        let event_counter = Arc::new(AtomicU32::new(0));
+        let calls = (0..2000).map(|_| {
+            let [delay, call_timeout, round_duration] =
+                [20_000, 150, 100].map(|limit| Duration::from_millis(rng.random_range(0..limit)));
+            let (is_failing, event_counter) = (rng.random_ratio(1, 5), event_counter.clone());
+            async move {
+                sleep(delay).await;
+                let call_index = event_counter.fetch_add(1, Ordering::Relaxed);
+                let run_round = async move |batch| {
+                    let start_index = event_counter.fetch_add(1, Ordering::Relaxed);
+                    sleep(round_duration).await;
+                    if is_failing { Err(Error::Aborted) } else { Ok((start_index, batch)) }
+                };
+                let round = coalescer.join_round(|batch| batch.push(call_index), run_round);
+                let (start_index, batch) = timeout(call_timeout, round).await.ok()?.ok()?;
+                assert!(
+                    start_index > call_index && batch.contains(&call_index),
+                    "{call_index} {start_index} {batch:?}"
+                );
+                Some(())
+            }
+        });
+        let success_count = join_all(calls).await.into_iter().flatten().count();
+        assert!((200..1800).contains(&success_count), "success_count={success_count}");
     }
 
     /// Ten callers per second have a timeout of 9 s. Rounds that start in the first 10 s never end, and later ones take 1 s.

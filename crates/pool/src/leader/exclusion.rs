@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::{FailureKind, RESPONSE_TIMEOUT_MIN, choose_late_exclusions};
+use epochstore_membership::{FailureKind, RESPONSE_TIMEOUT_MIN, choose_late_states};
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use futures::future::join_all;
@@ -57,17 +57,52 @@ impl Leader {
         });
     }
 
-    /// Marks as many of `late_instances` down as the budget allows. The monitor repeats its verdict, so one can be dropped.
+    /// Marks as many of `late_instances` down or slow as the budget allows. The monitor repeats its verdict, so one can be dropped.
     pub(crate) async fn exclude_late_servers(&self, node: &Node, late_instances: Vec<ServerInstance>) {
         let Ok(_exclusive) = self.lateness_lock.try_lock() else { return };
         let Ok(map) = run_with_timeout(LEADER_TIMEOUT, self.read_latest_map()).await else { return };
         let Some(own_instance) = node.view.get_instance() else { return };
         let current = late_instances.into_iter().filter(|&late| map.get_instance(late.server) == Some(late));
         let late_servers = Vec::from_iter(current.map(|late| late.server));
-        let servers = choose_late_exclusions(&map, &node.detector.delays.get_units(&map), &late_servers);
-        let allowed = servers.into_iter().filter(|&server| self.is_exclusion_allowed(node, server));
-        let instances = allowed.filter_map(|server| map.get_instance(server));
-        join_all(instances.map(|late| self.mark_down(node, late, own_instance.server, FailureKind::Late))).await;
+        let states = choose_late_states(&map, &node.detector.delays.get_units(&map), &late_servers);
+        let apply_state = async |(server, state)| match map.get_instance(server) {
+            Some(late) if state == ServerState::Slow => self.mark_late_server_slow(node, late).await,
+            Some(late) if self.is_exclusion_allowed(node, server) => {
+                self.mark_down(node, late, own_instance.server, FailureKind::Late).await;
+            }
+            _ => {}
+        };
+        join_all(states.into_iter().map(apply_state)).await;
+    }
+
+    async fn mark_late_server_slow(&self, node: &Node, late: ServerInstance) {
+        tracing::warn!(server = %late.server, "marking a late server slow");
+        self.suspects.lock().record_exclusion(node.detector.delays.get_time(), late, FailureKind::Late);
+        if let Err(error) = self.change_membership(MembershipChange::MarkSlow(late, ServerState::Slow)).await {
+            tracing::warn!(server = %late.server, %error, "cannot mark a server slow");
+        }
+    }
+
+    /// Returns the instance and the address of `server`, if it is slow and its last exclusion was for lateness.
+    fn find_late_slow_server(&self, node: &Node, server: ServerId) -> Option<(ServerInstance, String)> {
+        let map = node.view.get_map()?;
+        let entry = map.get_server(server).filter(|entry| entry.state == ServerState::Slow)?;
+        let instance =
+            map.get_instance(server).filter(|&instance| self.suspects.lock().is_excluded_as_late(instance))?;
+        Some((instance, entry.address.clone()))
+    }
+
+    /// Returns whether `server` must stay slow for lateness, of which it need not have evidence itself. The conditions of
+    /// its return are those of a readmission.
+    pub(super) async fn is_still_late(&self, node: &Arc<Node>, server: ServerId) -> bool {
+        let Some((instance, address)) = self.find_late_slow_server(node, server) else { return false };
+        let delays = &node.detector.delays;
+        let is_due = self.suspects.lock().get_witnesses(delays.get_time(), instance).is_some();
+        if !is_due || !is_answering_within(node, &address, RESPONSE_TIMEOUT_MIN).await {
+            return true;
+        }
+        self.suspects.lock().record_readmission(delays.get_time(), instance);
+        false
     }
 
     async fn mark_down(&self, node: &Node, failed: ServerInstance, reporter: ServerId, failure_kind: FailureKind) {
@@ -112,6 +147,8 @@ impl Leader {
                 let weaker_index = examine_link(node, [&reporter_address, &address]).await?;
                 choose_end(Some([reporter, suspect][weaker_index])).await
             }
+            // A full queue also drops packets in bursts. The server is avoided already, and stripes need its fragments.
+            FailureKind::Flapping if self.find_late_slow_server(node, suspect.server).is_some() => None,
             FailureKind::NotServing | FailureKind::DiskHung | FailureKind::Flapping => Some(suspect),
             // The voters' monitors test those.
             FailureKind::Late => None,

@@ -24,14 +24,14 @@ impl Leader {
     /// The server repeats its report until the map agrees, so one can be dropped at any step.
     pub(crate) async fn handle_speed_report(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         server: ServerId,
         changed_version: MapVersion,
         cause: Option<SlowCause>,
     ) {
         // A change stops groups until they have reached the pool service and their clients have the new map. Under
         // congestion, that can take longer than a client's timeout.
-        if node.detector.delays.is_pool_congested() {
+        if node.detector.delays.is_pool_congested() || cause.is_none() && self.is_still_late(node, server).await {
             return;
         }
         let Ok(_exclusive) = self.speed_lock.try_lock() else { return };

@@ -11,7 +11,7 @@ use epochstore_membership::{
     ANSWER_DELAY_MAX, Confirmation, ConfirmationEvidence, DelaySamples, DelayTable, FailureKind, FailureUnits,
     Investigation, LATENESS_ROUND_INTERVAL, LatenessMonitor, OutageMessage, OutageMonitor, PROBE_INTERVAL,
     PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep, RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX, SuspectTable,
-    choose_late_exclusions, choose_probe_target, draw_probe_interval,
+    choose_late_states, choose_probe_target, draw_probe_interval,
 };
 use epochstore_protocol::{
     ClockReading, DownCounts, Incarnation, MapVersion, PoolId, PoolMap, PoolParameters, ServerEntry, ServerId,
@@ -291,7 +291,10 @@ impl Pool {
         self.lateness_ping_count += output.pings.len();
         output.pings.into_iter().for_each(|ping| self.send_ping(server, MONITOR_TASK_ID, ping));
         let servers = match server.id == self.leader {
-            true => choose_late_exclusions(&self.map, &self.units, &output.late_servers),
+            // The simulation has no slow state, so it marks those servers down too.
+            true => Vec::from_iter(
+                choose_late_states(&self.map, &self.units, &output.late_servers).into_iter().map(|(late, _)| late),
+            ),
             false => output.late_servers,
         };
         self.apply_verdict(server.id, &servers, FailureKind::Late);
