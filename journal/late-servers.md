@@ -21,8 +21,26 @@ the time in which the voter did not run. A suspect is pinged directly and throug
 The threshold is relative: four times the rounds that two thirds of the witnesses need. The first plan was a fixed 1 s with witnesses under 250 ms. In a
 pool whose healthy round trips are 0.5 s, that would never give a verdict. Above 1 s for the witnesses there is none, because a new map then only adds load.
 
-The budget is two failure units with a down server, or an eighth of all. The large run had five late machines of 64. Readers still ask a down holder
-if they cannot decode without it, so such an exclusion makes no data unreadable that was readable. Rebuild of a stripe with three down holders waits for their return.
+The budget is an eighth of the failure units, and two or three in a small pool. The large run had five late machines of 64.
+
+## Down or slow
+
+At first, every late server within the budget was marked down. The assumption was that readers still ask a down holder if they cannot decode without it. But a client
+closes its connection to a down server after 1 s of silence, which is shorter than any late round trip, and a commit counts such a holder's fragments as lost. With three of 24
+servers 2 s late, a read and a commit failed with `DataUnreadable` after 30 s. So they did with one dead server and one late rack of nine, where a rack holds two fragments of a stripe.
+
+| option | outcome |
+|---|---|
+| a budget of two fragments | Not built. Further late servers would stall their groups again. |
+| clients and commits probe down servers | Not built. A server with a hung disk answers too, so a commit could replace a readable checkpoint by an unreadable one. |
+| readmit a late server as slow once three are down | Not built. Its delay is not measured while it is down, so it would be excluded as silent at once. |
+| slow instead of down, where a stripe could get a third down holder | Chosen. A slow server has no index role and gets no new fragments, and its stored ones count. |
+
+The commit now takes 0.3 s. The read took 17 s in the first pool, with a queue that drops nothing; a full one passes no large packet. `late_servers_make_data_unreadable` tests the second. In `late_replicas_block_groups`, the second rack is now slow, and writes take 3.4 s.
+Behind a full queue, the slow servers then reported a flapping link within 10 to 60 s, and were marked down for that. The leader now ignores such a report while the server is slow for lateness.
+
+The verdict on silence has no such limit. With five of 40 servers 4 s late, the replies lengthened their common queue until all were silent, and the read failed.
+The 512 servers of the large run have not run with this rule.
 
 ## Three other causes
 
@@ -63,7 +81,7 @@ A sweep with the same checkpoints, one run each, for 40 s. No healthy server was
 | sudden, 2 or 10 s, one or two racks | 1.4 to 1.9 s |
 | gradual, to 1.3 or 10 s, one or two racks | 5.8 to 6.4 s |
 | gradual, to 0.5 to 1 s: the rack is marked slow | 5.5 to 12.5 s |
-| gradual, to 3 s, three racks with the leader's | failed, probably because three of the five voters were late |
+| gradual, to 3 s, three racks with the leader's | failed. Three late voters alone fail it, and so did three racks with one voter, whose stripes were unreadable |
 
 At 0.9 s, checkpoints first took up to 50 s. A server that suspected itself probed so often that its table of 32 batches forgot each before the answer arrived,
 which ended the suspicion. The table is now bounded by age alone. Lowering the threshold to 0.5 s instead would have marked slow links down.
