@@ -12,7 +12,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::buffer::DEMAND_WINDOW;
+use crate::buffer::{DEMAND_WINDOW, HUGE_PAGE_BYTES};
 
 /// Beside a backlog of writes, the device reads one byte per this many written ones.
 const WRITTEN_BYTES_PER_READ_BYTE: u64 = 8;
@@ -26,6 +26,9 @@ const COMMIT_PAUSE_MAX: Duration = Duration::from_millis(15);
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For this long after a write, further commits are expected.
 const RECENT_WRITE_DURATION: Duration = Duration::from_secs(1);
+/// After this many commits in a row have exceeded [`COMMIT_PAUSE_MAX`], each operation of the device probably has a high fixed
+/// cost. Short reads then take as long as merged ones, and would only lower the rate.
+const SLOW_COMMIT_COUNT_MIN: u8 = 2;
 
 /// Bounds of the reads. Further ones would only wait in the device's queue, where they cannot merge, and where they delay
 /// commits and other clients.
@@ -39,15 +42,19 @@ pub struct ReadLimits {
 impl ReadLimits {
     /// `demand_bytes` is what the device has read in [`DEMAND_WINDOW`]. The window lasts 12 ms on a fast device. On a slow or
     /// shared one it lasts 50 ms, which covers late wakeups of the reader, or 20 ms if commits would wait for it.
-    pub fn compute(demand_bytes: usize, are_commits_expected: bool) -> Self {
+    /// Reads are short only for a writer, because shorter reads lower `demand_bytes` on a device with few operations per second.
+    pub fn compute(demand_bytes: usize, expected_writes: WriteDemand) -> Self {
         let count_bytes = |milliseconds: usize| demand_bytes * milliseconds / DEMAND_WINDOW.as_millis() as usize;
-        let slow_window_bytes = match are_commits_expected {
-            true => count_bytes(20).max(128 << 10),
-            false => count_bytes(50).max(256 << 10),
+        let slow_window_bytes = match expected_writes {
+            WriteDemand::Commit => count_bytes(20).max(128 << 10),
+            WriteDemand::Idle | WriteDemand::Backlog => count_bytes(50).max(256 << 10),
         };
         Self {
             window_bytes: count_bytes(12).clamp(slow_window_bytes.min(768 << 10), 16 << 20),
-            merged_bytes_max: count_bytes(25).max(256 << 10),
+            merged_bytes_max: match expected_writes {
+                WriteDemand::Idle => HUGE_PAGE_BYTES,
+                WriteDemand::Commit | WriteDemand::Backlog => count_bytes(25).max(256 << 10),
+            },
         }
     }
 }
@@ -88,6 +95,8 @@ pub struct DeviceShare {
     progress_time: Option<Instant>,
     /// Whether a deadline has passed since `progress_time`. Reads then need no credit.
     is_writer_overdue: bool,
+    /// How many of the latest commits were overdue in a row.
+    slow_commit_count: u8,
     total_written_bytes: u64,
     credit_bytes: i64,
     window_bytes: i64,
@@ -100,6 +109,7 @@ impl DeviceShare {
             demand: WriteDemand::Idle,
             progress_time: None,
             is_writer_overdue: false,
+            slow_commit_count: 0,
             total_written_bytes: 0,
             credit_bytes: BURST_BYTES,
             window_bytes: BURST_BYTES,
@@ -114,6 +124,9 @@ impl DeviceShare {
         if written_bytes == 0 && demand == old_demand {
             return false;
         }
+        if written_bytes > 0 && old_demand == WriteDemand::Commit {
+            self.slow_commit_count = if self.is_writer_overdue { self.slow_commit_count.saturating_add(1) } else { 0 };
+        }
         if written_bytes > 0 || old_demand == WriteDemand::Idle {
             (self.progress_time, self.is_writer_overdue) = (Some(now), false);
         }
@@ -126,9 +139,14 @@ impl DeviceShare {
         std::mem::take(&mut self.is_read_deferred)
     }
 
-    /// Returns whether small commits are likely to arrive behind the reads that start now.
-    pub fn are_commits_expected(&self, now: Instant) -> bool {
-        self.demand != WriteDemand::Backlog && self.progress_time.is_some_and(|time| now < time + RECENT_WRITE_DURATION)
+    /// Returns the writes that are likely to arrive behind the reads that start now, and to gain from shorter reads.
+    pub fn predict_writes(&self, now: Instant) -> WriteDemand {
+        let has_recent_write = self.progress_time.is_some_and(|time| now < time + RECENT_WRITE_DURATION);
+        match self.demand {
+            WriteDemand::Backlog => WriteDemand::Backlog,
+            _ if has_recent_write && self.slow_commit_count < SLOW_COMMIT_COUNT_MIN => WriteDemand::Commit,
+            _ => WriteDemand::Idle,
+        }
     }
 
     pub fn request_read(&mut self, read: ReadDemand, now: Instant) -> ReadPermission {
@@ -214,15 +232,32 @@ mod tests {
         let now = Instant::now();
         let mut share = create_share(WriteDemand::Commit, now);
         share.record_writes(WriteDemand::Idle, 4096, now);
-        assert!(share.are_commits_expected(now) && !share.are_commits_expected(now + RECENT_WRITE_DURATION));
-        for (kib_per_second, are_commits_expected, expected_kib) in [
-            (0, false, [256, 256]),
-            (10_000, false, [500, 256]),
-            (10_000, true, [200, 256]),
-            (1_000_000, true, [12_000, 25_000]),
+        assert_eq!(share.predict_writes(now), WriteDemand::Commit);
+        assert_eq!(share.predict_writes(now + RECENT_WRITE_DURATION), WriteDemand::Idle);
+        for (kib_per_second, expected_writes, expected_kib) in [
+            (0, WriteDemand::Idle, [256, 2048]),
+            (10_000, WriteDemand::Idle, [500, 2048]),
+            (10_000, WriteDemand::Backlog, [500, 256]),
+            (10_000, WriteDemand::Commit, [200, 256]),
+            (1_000_000, WriteDemand::Commit, [12_000, 25_000]),
         ] {
-            let limits = ReadLimits::compute((kib_per_second << 10) / 5, are_commits_expected);
+            let limits = ReadLimits::compute((kib_per_second << 10) / 5, expected_writes);
             assert_eq!([limits.window_bytes >> 10, limits.merged_bytes_max >> 10], expected_kib);
+        }
+    }
+
+    #[test]
+    fn reads_merge_fully_while_commits_are_slow_on_an_idle_device() {
+        let mut now = Instant::now();
+        let mut share = create_share(WriteDemand::Commit, now);
+        let commits = [(40, 256), (40, 2048), (40, 2048), (2, 256), (40, 256)];
+        for (commit_count, (milliseconds, expected_kib)) in (1..).zip(commits) {
+            let read = ReadDemand { byte_count: FRAGMENT_BYTES, idle_since: Some(now) };
+            now += Duration::from_millis(milliseconds);
+            share.request_read(read, now);
+            share.record_writes(WriteDemand::Commit, commit_count * 4096, now);
+            let limits = ReadLimits::compute(0, share.predict_writes(now));
+            assert_eq!(limits.merged_bytes_max >> 10, expected_kib, "commit_count={commit_count}");
         }
     }
 

@@ -337,8 +337,8 @@ impl ReaderThread {
     /// Starts a few reads unless enough are in flight or the writer needs the device. Returns whether it took any request.
     fn start_reads(&mut self) -> bool {
         let demand_bytes = self.demand.record_transfer(0);
-        let are_commits_expected = self.state.share.lock().are_commits_expected(Instant::now());
-        let ReadLimits { window_bytes, merged_bytes_max } = ReadLimits::compute(demand_bytes, are_commits_expected);
+        let expected_writes = self.state.share.lock().predict_writes(Instant::now());
+        let ReadLimits { window_bytes, merged_bytes_max } = ReadLimits::compute(demand_bytes, expected_writes);
         let mut taken_count = 0;
         self.deferral_deadline = None;
         while taken_count < SUBMISSION_READ_COUNT_MAX
