@@ -55,6 +55,21 @@ container were inconclusive there: the time alone varied from 0.6 to 3.3 s, and 
 The small job's devices are idle. Its begin and its commit are chains of dependent messages, which wait in the links' FIFO queues of 11 to 16 ms. Only the concurrent
 listing helped it, and halved its begin. Priority in the network, or a commit with fewer rounds, was not built.
 
+## Disks with few operations per second
+
+The length of a read followed the achieved rate, and on such a disk the rate follows the length. Below 40 reads per second, both fell to one
+fragment per read. Commits that take most of a disk's time did the same to one of 100 operations per second. So reads are now short only during a backlog,
+and for 1 s after a write unless two commits in a row have exceeded their 15 ms. This withdraws the second row above for a device without writes.
+
+One modelled target, 256 queued reads of neighbouring fragments of 256 KiB, three runs each:
+
+| MiB/s read (commits per second) | without shares | reads always short | now |
+|---|---|---|---|
+| 20 MiB/s, 15 operations per second | 17.6 to 18.1 | 3.7 | 17.0 to 17.6 |
+| 100 MiB/s, 30 | 45 to 46 | 7.4 to 7.5 | 44 to 46 |
+| 150 MiB/s, 100, beside consecutive commits | 45 (6.7) | 7.1 to 7.2 (7.2) | 43 to 44 (6.7) |
+| 10 MiB/s, beside consecutive commits | 9.6 (4.8) | 9.2 to 9.4 (38) | 9.0 to 9.4 (38 to 42) |
+
 ## The rate of fetches
 
 `server_ingest --read` on 16 cores keeps about 14 of them busy, and its clients half of theirs. But each of its 8,000 connections had receive buffers of its own, which
@@ -84,6 +99,7 @@ The 36 readers may read 70% of the data ahead, and those of the main job 1.4%, s
 
 - A dependent commit still waits for the one fragment that is being read, 25 ms on these disks, and a checkpoint has about 20 besides its defines.
   Only reads shorter than a fragment would shorten that.
-- A device whose reads and writes do not compete also limits reads while writes wait.
-- On a device with few operations per second, reads merge less than before, because their length follows the achieved rate.
+- A device whose reads and writes do not compete also limits reads while writes wait. With flushes of 6 or 12 ms, one client's
+  consecutive commits lowered the reads of a modelled fast disk from 1,000 to 1,300 MiB/s to 370, and were hardly faster. The window follows the
+  achieved rate, but omitting the pauses from that rate only gave 470 MiB/s, and was not kept.
 - Rebuild's writes count as a backlog too.
