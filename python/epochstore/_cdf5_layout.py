@@ -37,7 +37,7 @@ from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Variable
 
 PAGE_BYTES = 4096
-"""The header's space is a multiple of this, and so are the margins of a buffer of `FileLayout.read_range`."""
+"""The offset of the first element is a multiple of this, and so are the margins of a buffer of `FileLayout.read_range`."""
 
 
 class _Extent(NamedTuple):
@@ -70,7 +70,9 @@ class FileLayout:
         }
         offsets = dict.fromkeys(sorted(sizes, key=record_names.__contains__), 0)
         self.data_offset = len(_encode_header(root, record_count, sizes, offsets))
-        self.data_offset += -self.data_offset % PAGE_BYTES
+        # PnetCDF's validator requires a file without elements to end with its header.
+        if any(0 not in array.shape for array in root.arrays.values()):
+            self.data_offset += -self.data_offset % PAGE_BYTES
         end_offset = self.data_offset
         for name in offsets:
             offsets[name], end_offset = end_offset, end_offset + add_padding(sizes[name])

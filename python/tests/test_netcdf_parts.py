@@ -106,6 +106,15 @@ def test_parts_reproduce_an_imported_file(
     assert describe_file(path) == describe_file(tmp_path / "input.nc")
 
 
+@pytest.mark.parametrize("has_variable", [False, True])
+def test_cdf5_file_without_elements_is_valid(run: epochstore.Run, path: Path, has_variable: bool) -> None:
+    with run.begin_checkpoint(1) as checkpoint:
+        if has_variable:
+            checkpoint.define("empty", (0, 3), "f4")
+    assert export_cdf5(original := run.open_checkpoint(), path).is_complete
+    check_import(run, path, original)
+
+
 @pytest.mark.parametrize("sample_path", SAMPLE_PATHS[::4], ids=lambda path: path.name)
 def test_sample_survives_as_cdf5(run: epochstore.Run, path: Path, sample_path: Path) -> None:
     original = run.open_checkpoint(id=import_netcdf(sample_path, run, worker_count=1).id)
