@@ -23,6 +23,7 @@ from epochstore._zarr_calls import ARRAY_DOCUMENT_NAMES, is_array_call, read_ver
 from epochstore._zarr_shapes import clear_truncated_elements
 from epochstore._zarr_transactions import find_transaction, format_shape_marker_key
 from epochstore._zarr_updates import Blob, ConditionalStore, is_direct_access
+from epochstore.errors import InvalidArgumentError
 
 # No write has this epoch, so a write that is derived from a trimmed chunk cannot erase the values of a live append.
 _TRIMMED_CHUNK_EPOCH = 0
@@ -66,6 +67,18 @@ def find_hidden_keys(store: ConditionalStore, keys: Sequence[str]) -> set[str]:
         for path in documents.keys() & list_candidate_arrays(key)
         if (bounds := find_exceeded_bounds(documents[path], path, key)) and not all(bounds.inner_shape)
     }
+
+
+def check_document_update(store: ConditionalStore, key: str) -> None:
+    """Refuse to replace or delete the document that hides an array's outer elements, which would then reappear."""
+    path, name = posixpath.split(key)
+    if name in ARRAY_DOCUMENT_NAMES:
+        document_epoch, *marker_epochs = store._read_epochs([key, *_map_marker_keys(store, [path])])
+        if document_epoch and any(marker_epochs) and _read_document(store, path):
+            raise InvalidArgumentError(
+                f"Zarr key {key!r} cannot be changed: its array has an unfinished append or resize, whose hidden "
+                "chunks would reappear; wait for it, call array.resize(array.shape), or call the store's delete_dir"
+            )
 
 
 def _is_array_access(store: ConditionalStore) -> bool:

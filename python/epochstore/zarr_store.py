@@ -53,7 +53,7 @@ from epochstore._zarr_updates import (
     record_read,
     wait_for_earlier_updates,
 )
-from epochstore._zarr_visibility import find_hidden_keys, read_visible_blob
+from epochstore._zarr_visibility import check_document_update, find_hidden_keys, read_visible_blob
 from epochstore.container import Container, Snapshot
 from epochstore.errors import (
     ConditionFailedError,
@@ -339,6 +339,8 @@ class ZarrStore(ConditionalStore):
             if (assignment := current_assignment.get()) and assignment.store == self:
                 self._commit_blobs(conditions | assignment.conditions, {key: data})
             else:
+                if condition != Condition(expected_epoch=None):
+                    check_document_update(self, key)
                 self._commit_key(key, data, conditions)
         except ConditionFailedError as error:
             raise ConditionFailedError(

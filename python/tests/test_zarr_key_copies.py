@@ -214,6 +214,32 @@ def test_read_repeats_if_the_array_grows_before_its_document_is_read(source: Any
     assert not pending_shapes
 
 
+@pytest.mark.parametrize("layout", ["chunks", "format-2"])
+@pytest.mark.parametrize("is_append", [False, True])
+def test_deletion_of_the_listed_keys_cannot_leave_hidden_chunks(source: Any, layout: str, is_append: bool) -> None:
+    def delete_listed_keys() -> None:
+        for key in copy_keys(source.list_prefix("g/a/"), source.exists):
+            source.delete_sync(key)
+
+    array = start_append(source, layout)[0] if is_append else interrupt_shrink(source, layout)
+    with pytest.raises(epochstore.InvalidArgumentError, match="unfinished append or resize"):
+        delete_listed_keys()
+    array.resize(array.shape)
+    delete_listed_keys()
+    array = zarr.create_array(source, name="g/a", shape=OUTER_SHAPE, dtype="i4", **LAYOUTS[layout])
+    assert not array[:].any()
+
+
+def test_copy_of_keys_cannot_replace_the_document_that_hides_chunks(source: Any) -> None:
+    values: dict[str, Any] = {}
+    create_array(MemoryStore(values), np.full_like(VALUES, -1), "chunks")
+    interrupt_shrink(source)
+    sync(source.set_if_not_exists("g/a/zarr.json", values["g/a/zarr.json"]))
+    with pytest.raises(epochstore.InvalidArgumentError, match="unfinished append or resize"):
+        sync(source.set("g/a/zarr.json", values["g/a/zarr.json"]))
+    assert zarr.open_array(source, path="g/a").shape == INNER_SHAPE
+
+
 def test_file_copy_without_the_flag_keeps_outer_elements_as_a_local_shrink_does(
     run: epochstore.Run, tmp_path: Path
 ) -> None:

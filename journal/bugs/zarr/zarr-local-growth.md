@@ -28,6 +28,8 @@ The request that looks up a chunk also looks up the markers of its ancestors, so
 Updates read the stored bytes, because they must keep a live append's values. So do partial reads of a shard, which would otherwise encode it once per inner chunk,
 and the methods of a `zarr.Array` on a store without a wrapper.
 A mapper has no codecs, so it refuses those chunks; Zarr 3 reads a mapper's arrays through the store.
+Hiding had a fault of its own: a loop that deleted the listed keys left the hidden chunks, and a new array at that path showed them. So a store refuses a direct write or
+deletion of the document beside a marker, as a mount does.
 
 - Refusing `list` and `list_prefix` was rejected: recursion with `list_dir` and computed keys bypass it, and `nbytes_stored` would fail beside a live append.
 - Refusing boundary chunks in the store was rejected: without another patch, a store cannot tell an asynchronous array's read from a copy's.
