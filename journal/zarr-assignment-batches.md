@@ -11,6 +11,7 @@ An assignment buffers chunks of up to 256 KiB, and commits them when the buffer 
 
 - A chunk that was read has a condition, and this process's other updates wait for it. So it starts the next commit at once, in the background.
   Its conflict window is at most two commits.
+- A chunk waits before it joins a full batch. When it waited afterwards, 12,000 concurrent tasks (`async.concurrency=None`) exceeded the limit of a commit.
 - A batch makes one attempt, because a writer of any one of its files could fail it forever. After a conflict each chunk has its own commit, as before.
 - A write through a wrapper is not buffered, because a cache would keep a value whose commit can still fail.
 

@@ -45,15 +45,14 @@ class Assignment:
         With `condition`, its commit starts next, because a delay would invite conflicts. The callbacks of `exit_stack`,
         which admit the chunk's next update, then run after that commit.
         """
-        batch = self._batch
+        while (batch := self._batch).size.is_full():
+            await self.commit_updates()
         batch.updates[key] = value
         batch.size.add_update(key, 0 if value is None else value.nbytes)
         if condition is not None:
             batch.conditions[key] = condition
             batch.exit_stack.push(exit_stack.pop_all())
             self._start_commit()
-        if batch.size.is_full():
-            await self.commit_updates()
 
     async def commit_updates(self) -> None:
         """Wait until all updates so far are committed, or raise the first failure."""

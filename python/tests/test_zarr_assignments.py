@@ -50,6 +50,18 @@ def test_small_chunks_share_commits(target: Any, is_one_batch: bool) -> None:
     assert array.nchunks_initialized == VALUES.size // 2
 
 
+def test_full_batch_accepts_no_chunks_of_concurrent_tasks(target: Any) -> None:
+    """A batch could otherwise exceed the limit of a commit."""
+    array, chunk_count_max = create_array(target), 4
+    with (
+        zarr.config.set({"async.concurrency": None}),
+        mock.patch.object(_zarr_assignments, "_BATCH_BYTES_MAX", chunk_count_max * VALUES.itemsize - 1),
+    ):
+        array[:] = VALUES
+    assert count_chunk_commits(target) == VALUES.size // chunk_count_max
+    np.testing.assert_array_equal(array[:], VALUES)
+
+
 def test_write_through_a_wrapper_is_committed_when_it_returns(target: Any) -> None:
     class CheckingStore(WrapperStore[Any]):
         async def set(self, key: str, value: Any) -> None:
