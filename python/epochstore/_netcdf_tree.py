@@ -23,7 +23,8 @@ Block: TypeAlias = tuple[Any, ...]
 FileVersion: TypeAlias = tuple[int, int, int, tuple[int, ...]]
 """A file's inode number, size, modification time and the checksums of its parts."""
 
-_CHECKSUM_BLOCK_BYTES = 1 << 20
+# Each thread has a buffer of this size.
+_CHECKSUM_BLOCK_BYTES = 256 << 10
 _CHECKSUM_THREAD_COUNT = 8
 
 NETCDF_TYPE_CODES = ["", "i1", "S1", "i2", "i4", "f4", "f8", "u1", "u2", "u4", "i8", "u8", "O"]
