@@ -38,6 +38,8 @@ from epochstore.reader import Variable
 
 PAGE_BYTES = 4096
 """The offset of the first element is a multiple of this, and so are the margins of a buffer of `FileLayout.read_range`."""
+# Offsets are signed 64-bit integers, and padding can multiply a record's length by 4.
+_DATA_BYTES_MAX = 1 << 60
 
 
 class _Extent(NamedTuple):
@@ -68,6 +70,12 @@ class FileLayout:
             name: math.prod(array.shape[name in record_names :]) * array.dtype.itemsize
             for name, array in root.arrays.items()
         }
+        largest_sizes = [size * (max(1, record_count) if name in record_names else 1) for name, size in sizes.items()]
+        if sum(largest_sizes) > _DATA_BYTES_MAX:
+            raise InvalidArgumentError(
+                f"a CDF-5 export holds at most {_DATA_BYTES_MAX} bytes, and these variables, with at least one record, "
+                f"have {sum(largest_sizes)}; select other variables"
+            )
         offsets = dict.fromkeys(sorted(sizes, key=record_names.__contains__), 0)
         self.data_offset = len(_encode_header(root, record_count, sizes, offsets))
         # PnetCDF's validator requires a file without elements to end with its header.

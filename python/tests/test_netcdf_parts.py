@@ -215,6 +215,8 @@ def test_truncated_data_is_refused(run: epochstore.Run, path: Path) -> None:
     [
         ({"variables": ["label"]}, "strings of variable 'label'"),
         ({"variables": ["empty"]}, r"'empty' with shape=\(2, 0\)"),
+        ({"variables": ["huge"]}, f"have {2**63};"),
+        ({"variables": ["huge_record"]}, f"have {2**63};"),
         ({"variables": ["empty", "absent"]}, r"no variables \['absent'\]"),
         ({"variables": "label"}, "not a list"),
         ({"variables": [], "part": (2, 2)}, "part 2/2"),
@@ -224,6 +226,8 @@ def test_refusal_leaves_no_file(run: epochstore.Run, path: Path, options: dict[s
     with run.begin_checkpoint(0) as checkpoint:
         checkpoint.define("label", 1, str)[0] = "a"
         checkpoint.define("empty", (2, 0), "f4")
+        checkpoint.define("huge", 2**62, "i2", fill_value=0)
+        checkpoint.define("huge_record", (0, 2**31, 2**31), "i2")
     with pytest.raises(epochstore.Error, match=message):
         export_cdf5(run.open_checkpoint(), path, **options)
     assert [*path.parent.iterdir()] == []
