@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
@@ -252,3 +253,14 @@ def test_file_copy_without_the_flag_keeps_outer_elements_as_a_local_shrink_does(
         array = zarr.open_array(tmp_path / directory_name, path="g/a")
         array.resize(OUTER_SHAPE)
         assert array[5, 3] == VALUES[5, 3]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
+def test_file_copy_without_the_flag_has_no_outer_chunks(run: epochstore.Run, tmp_path: Path) -> None:
+    interrupt_shrink(open_url_store(run, "data.zarr"))
+    FileSystem(run).get("data.zarr/g/a/zarr.json", str(tmp_path / "zarr.json"))
+    with contextlib.suppress(epochstore.InvalidArgumentError):
+        FileSystem(run).get("data.zarr/g/a/c", str(tmp_path / "c"), recursive=True)
+    array = zarr.open_array(tmp_path)
+    array.resize(OUTER_SHAPE)
+    np.testing.assert_array_equal(array[6:], EXPECTED_VALUES[6:])

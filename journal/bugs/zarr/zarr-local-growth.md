@@ -34,8 +34,9 @@ deletion of the document beside a marker, as a mount does.
 - Refusing `list` and `list_prefix` was rejected: recursion with `list_dir` and computed keys bypass it, and `nbytes_stored` would fail beside a live append.
 - Refusing boundary chunks in the store was rejected: without another patch, a store cannot tell an asynchronous array's read from a copy's.
 
-**Not covered.** At the level of files, the flag is part of the array: a copy that names its files and excludes the flag is incomplete. It is listed as external, because
-it opens the boundary chunks as a reader does. Refusing only the outer chunks' files would not repair it, and would add a walk through the ancestors to every open of a numeric name. A copy that overlaps
+**Not covered.** At the level of files, the flag is part of the array: a copy that names its files and excludes the flag is incomplete. For boundary chunks that is external, because
+it opens them as a reader does. For whole outer chunks it is not: no reader opens them, and a local shrink to a chunk boundary leaves nothing.
+Refusing their files would add a walk through the ancestors to every open of a numeric name, and the files crate would have to parse the document. A copy that overlaps
 the commit of a shape can pair the old document with new chunks, as in any store; copy from a snapshot.
 
 **Tests.** `zarr_local_growth_after_killed_resize`, `test_zarr_key_copies.py`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
