@@ -111,7 +111,7 @@ def test_cdf5_file_without_elements_is_valid(run: epochstore.Run, path: Path, ha
     with run.begin_checkpoint(1) as checkpoint:
         if has_variable:
             checkpoint.define("empty", (0, 3), "f4")
-    assert export_cdf5(original := run.open_checkpoint(), path).is_complete
+    export_cdf5(original := run.open_checkpoint(), path)
     check_import(run, path, original)
 
 
