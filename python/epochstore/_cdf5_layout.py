@@ -37,7 +37,7 @@ from epochstore.errors import InvalidArgumentError
 from epochstore.reader import Variable
 
 PAGE_BYTES = 4096
-"""The offset of the first element is a multiple of this, and so are the margins of a buffer of `FileLayout.read_range`."""
+"""The first element's offset is a multiple of this, and so are the margins of a buffer of `FileLayout.read_range`."""
 # Offsets are signed 64-bit integers, and padding can multiply a record's length by 4.
 _DATA_BYTES_MAX = 1 << 60
 
