@@ -70,6 +70,9 @@ One modelled target, 256 queued reads of neighbouring fragments of 256 KiB, thre
 | 150 MiB/s, 100, beside consecutive commits | 45 (6.7) | 7.1 to 7.2 (7.2) | 43 to 44 (6.7) |
 | 10 MiB/s, beside consecutive commits | 9.6 (4.8) | 9.2 to 9.4 (38) | 9.0 to 9.4 (38 to 42) |
 
+The checkpoint beside greedy readers now takes 3.3 to 3.6 s, 1.6 to 1.8 times as long as alone. These three runs used an unoptimized build on a
+loaded host, and did not alternate with the 3.2 to 3.3 s above.
+
 ## The rate of fetches
 
 `server_ingest --read` on 16 cores keeps about 14 of them busy, and its clients half of theirs. But each of its 8,000 connections had receive buffers of its own, which
