@@ -55,7 +55,7 @@ enum Command {
     Status(status::Arguments),
     /// Wait until all data has full redundancy and aggregation has caught up
     Wait(wait::Arguments),
-    /// Create, list or delete containers, or set their quotas
+    /// Create, list or delete containers, or set their quotas and compression
     #[command(subcommand)]
     Container(container::Command),
     /// Write a file to a byte array, and print the epoch
@@ -68,7 +68,7 @@ enum Command {
     /// Create, list, compare, restore or delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
-    /// List, describe and retain the checkpoints of a run
+    /// List, inspect, compare, verify, export, import, copy, retain or delete the checkpoints of a run
     #[command(subcommand)]
     Checkpoint(checkpoint::Command),
     /// Back up a container while it is in use, or restore it into any pool
@@ -76,7 +76,7 @@ enum Command {
     Backup(backup::Command),
     /// Serve a container's files at a directory, in the foreground, until SIGTERM
     Mount(mount::Arguments),
-    /// Create or revoke credentials
+    /// Create, register, list or revoke credentials
     #[command(subcommand)]
     Credential(credential::Command),
     /// Measure a pool with a trace

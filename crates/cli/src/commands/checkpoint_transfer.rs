@@ -69,7 +69,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Share {
-    /// Do share I of N, from 0. Parts run in any order or at once, and need --step or --id to select a checkpoint
+    /// Do share I of N, from 0. Parts run in any order or at once. If the source is a run, they need --step or --id
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     part: Part,
 }
