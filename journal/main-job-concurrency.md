@@ -27,3 +27,6 @@ A job that ends with the MPI helper's commit needs no ticket, but the benchmark 
 
 **Question.** Does the same job complete now that late servers are excluded? One host reproduces a late rack, but not machines that become late under the job's own
 congestion, nor whether that congestion causes false verdicts. The size is the same, for the same reasons.
+
+**Second question.** The first version of that verdict made data unreadable with three late fault domains, so it now marks further ones slow instead of down. That run had
+four at once. Does the job still complete with the final rule, and with the shares of devices?

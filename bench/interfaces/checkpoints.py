@@ -32,7 +32,7 @@ WRITER_COUNT, READER_COUNT = 6, 4
 # The count of float64 variables, and their shape.
 CHECKPOINT_SIZES = {"small": (23, (11, 53, 37)), "many": (700, (13, 47, 61)), "large": (13, (47, 389, 431))}
 # A writer's column has the sample's 28 x 28 points, so that no codec finds the sample's repetitions within a block.
-STORM_SIZE, STORM_RANK_COUNTS = (800, (48, 4 * 28, 6 * 28)), (24, 15)
+STORM_SIZE, STORM_RANK_COUNTS = (400, (48, 4 * 28, 6 * 28)), (24, 15)
 CheckpointSize = tuple[int, tuple[int, int, int]]
 
 
