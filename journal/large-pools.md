@@ -61,3 +61,26 @@ carry only index records, at the end of the checkpoint; I did not count those se
 CPU seconds, against 17 on 36 servers, largely in the kernel's flush path, in clearing their first huge pages, and in
 wakeups. All of this comes from sharing one disk and 32 cores. Ending batches at 2 MiB boundaries was not tried, because the
 average batch has 350 KiB.
+
+## The next size
+
+These are single runs on an idle 32-core EPYC, with the servers in memory and without link-time optimization. `bench/run pool --bytes 2GiB` ran on e9755162:
+
+| servers | start, s | snapshot of the idle pool, ms | checkpoint, s | changes of the map during it | a median idle server: CPU; MiB |
+|---|---|---|---|---|---|
+| 512 | 1.7 | 71 | 2.4 | 0 | 0.25%; 2.6 |
+| 1,000 | 3.0 | 165 | 2.8 | 0 | 0.22%; 3.1 |
+| 2,048 | 11.4 | 482 | 4.0 | 0 | 0.20%; 4.5 |
+
+Failure detection costs a server the same at each size. The start and the snapshot grow faster than the pool, 6.9 and 6.8 times for four times the servers. All servers share 32 cores here, and the cause was not examined.
+
+`fixed_costs --variable-count 40` ran on c51e8b87, with the ranks in waves:
+
+| ranks | servers | begin, s | commit, s | its process's CPU s |
+|---|---|---|---|---|
+| 40,000 | 512 | 0.03 | 0.76 | 0.69 |
+| 40,000 | 2,048 | 0.04 | 3.4 | 1.9 |
+| 250,000 | 2,048 | 0.07 | 6.8 | 4.8 |
+
+So the committing process spends about 0.8 ms per server and 14 microseconds per rank, on one thread. Three sizes cannot show that both terms are linear. The commit breaks first: at the next size it takes longer than the projected transfer of the fields.
+Dividing the merge among threads was not built. Connections were not measured at that size.

@@ -28,5 +28,16 @@ A job that ends with the MPI helper's commit needs no ticket, but the benchmark 
 **Question.** Does the same job complete now that late servers are excluded? One host reproduces a late rack, but not machines that become late under the job's own
 congestion, nor whether that congestion causes false verdicts. The size is the same, for the same reasons.
 
+**Result** of a5475ee6: every call succeeded, and the readers and the restart verified every element. [scaling.md](../docs/operations/scaling.md#figures) has the figures. The silent machine was marked
+down as late, not as silent. So were 29 servers of five other machines, for 16 to 33 s each, and 17 were marked slow. No fault had been injected there. Those machines had 144 to 481 s of stolen processor time in five minutes, against a median of 105 s;
+so they were probably late. The map changed 79 times.
+
 **Second question.** The first version of that verdict made data unreadable with three late fault domains, so it now marks further ones slow instead of down. That run had
 four at once. Does the job still complete with the final rule, and with the shares of devices?
+
+**Result** of 84da8808, on other machines: no. The median machine had 165 s of stolen processor time in a run of three minutes, and two had over 700 s, half of all their time.
+The first checkpoint completed in 65 s, while 16 servers were marked down as late. In the second, one rank failed with "storing a stripe made no progress within timeout=30s", after a refusal
+for an old map. Its own machine had just been marked down as late, answered pings after 5 s, and had 243,000 TCP timeouts. So that rank probably could not fetch the map; it keeps no log that would confirm this.
+The run was not repeated. With other machines and another commit, the two runs do not show whether the changed rule matters.
+
+**What is left.** Excluding a machine's servers does not help the ranks on it, and nothing here ran ranks and servers on separate machines. A rack's eight verdicts can also take eight maps, each of which refuses all stores in flight.
