@@ -84,7 +84,7 @@ passed at that rate, in 98 s, and a checkpoint failed. That link carries one 60,
 
 With these changes the restart on 27,000 ranks passed in both runs, on staggered columns. At `2d4902b` a checkpoint with one
 machine's servers killed took 76 s and its restart 84 s, with 285 slow verdicts. `7af56d3` has stricter verdicts, and gave
-[the manual's figures](../docs/operations/scaling.md#figures) with 29. The failed attempts had 3-D blocks and other machines, and were not repeated.
+[the completed run](main-job-concurrency.md#before-compression) with 29. The failed attempts had 3-D blocks and other machines, and were not repeated.
 
 `bench/tcp_fanout.c` with the same bytes and fan-out failed on all 64 machines, so there is no plain TCP figure to compare with.
 The manual's rows for capped disks precede the stricter verdicts and the renewal of grants.

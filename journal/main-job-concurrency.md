@@ -23,6 +23,11 @@ is late, but not silent, costs more than a dead one. `late_rack_fails_checkpoint
 **Wrong guess.** I suspected a regression, until 0.5.0 failed on the same machines. One failure of each does not show that they are equal.
 A job that ends with the MPI helper's commit needs no ticket, but the benchmark flushes explicitly.
 
+## Before compression
+
+An earlier release completed such a job once, with 328 GiB of staggered columns. Its checkpoints took 83 s, 104 s with readers and one disk at 25 MiB/s, and 109 s with readers and a silent machine. The restart took 97 s.
+The readers' 99th percentile was 14 s. No healthy server was marked down, and ten were marked slow.
+
 ## With the verdict on late servers
 
 **Question.** Does the same job complete now that late servers are excluded? One host reproduces a late rack, but not machines that become late under the job's own
