@@ -75,8 +75,15 @@ Seeded sequences of changes (`python/tests/test_backup_sequences.py`) found no d
 | A backup that had waited for an accepted loss verified, but its restore had 15 of 200 values that the container had lost. | It chose its base before its snapshot, which is the step that waits. | It compares the base's last loss again after the snapshot. |
 | The arrays `attempt/notes` and `attempt/1/log` of a run were omitted. | The exclusion took the whole prefix, which no run reserves. | Only names with an attempt's serial number are omitted. |
 | A repeated restore succeeded without restoring anything, after a rollback to a restored checkpoint. | It took the record in that snapshot for a process that was killed after the renaming. | The record is complete before the renaming, and an existing container is always refused. |
-| A restore that was suspended among the checkpoints later brought back a deleted one, and reset the retention. | Only the deltas were fenced. | It checks the record before each import, and the retention's commit requires it. |
+| A restore that was suspended among the checkpoints later brought back a deleted one, and reset the retention. | Only the deltas were fenced. | The beginning of each import and the retention's commit require the record's epoch. |
 | `prune` failed with a higher count than its previous run. | It took a pruned base for a damaged backup. | Such a backup stays, and does not count. |
 
-The check before an import is no fence. A process that is suspended within the next few requests can still bring back that one checkpoint, if a user
-deletes it before any job has written to the run. A fence would make every later `checkpoint import` need `--take-over`.
+The first correction only read the record before each import, so a process that was suspended after that read still recreated one checkpoint. The condition is now part of
+the commit that draws the import's serial number. A fence above all restores would have made every later `checkpoint import` need `--take-over`. Two other paths bypassed that commit:
+
+- A rollback stores the last beginning again, which looks like an attempt to continue. So the import reads the record after the last beginning.
+- A slow process could create a second candidate while the attempt was still open, and promote it after the checkpoint's deletion. Candidates are now removed after the attempt's record.
+  This was found by reading, and has no test.
+
+Requests to the pool service have no fence. A process that is suspended just before it pins a checkpoint can still undo a user's unpinning, and one that is suspended
+just before the retention applies the user's current setting.

@@ -10,7 +10,7 @@ use epochstore_client::run_settings::{KEEP_COUNT_AKEY, RUN_OBJECT, SETTINGS_DKEY
 use epochstore_client::{
     Container, ContainerOptions, DeltaWriter, Epoch, Error, KeyRange, Pool, ReadPosition, Redundancy, Result, Versioned,
 };
-use epochstore_dataset::{RestoredIds, Run, TransferOptions};
+use epochstore_dataset::{RestoreGuard, RestoredIds, Run, TransferOptions};
 use epochstore_protocol::CatalogVersion;
 use serde::{Deserialize, Serialize};
 
@@ -150,13 +150,11 @@ impl Restore<'_> {
     async fn store_checkpoints(&self, record: RestoreRecord, record_epoch: Epoch) -> Result<()> {
         let (container, description) = (&self.container, &self.backup.description);
         let (run, mut ids) = (Run::new_on_static_runtime(container.clone()), RestoredIds::default());
+        // After another process has finished, an import would recreate a checkpoint that a user has deleted.
+        let guard = RestoreGuard { key: RECORD_KEY, epoch: record_epoch };
         for checkpoint in &description.checkpoints {
-            // After another process has finished, an import would bring back a checkpoint that a user has deleted.
-            if load_record(container).await?.is_none_or(|stored| stored.epoch != record_epoch) {
-                return Err(self.report_other_process());
-            }
             let directory = self.set.locate_checkpoint(checkpoint.id.serial)?;
-            run.restore_checkpoint(&directory, checkpoint.is_pinned, &mut ids, &self.options).await?;
+            run.restore_checkpoint(&directory, checkpoint.is_pinned, &mut ids, guard, &self.options).await?;
         }
         let (object, mut batch) = (&container.open_restore_object(), container.begin_batch());
         let next_record = RestoreRecord { stage: Stage::Complete, ..record };

@@ -12,6 +12,7 @@ use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{RunMarker, SnapshotKind};
 
 pub use self::base::CheckpointBase;
+pub use self::import::RestoreGuard;
 pub(crate) use self::import::{ImportAttempt, ImportRequest};
 pub(crate) use self::job_identity::JobIdentity;
 use self::job_identity::JobKind;

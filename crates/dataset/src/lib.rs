@@ -55,7 +55,7 @@ mod variable_writer;
 mod write;
 mod writer;
 
-pub use attempt::{BeginOptions, CheckpointBase};
+pub use attempt::{BeginOptions, CheckpointBase, RestoreGuard};
 pub use attributes::{ATTRIBUTE_BYTES_MAX, Attribute, AttributeValue};
 pub use background::{
     renew_exit_handler, report_background_commits, report_commits_at_exit, set_exit_hook, wait_for_background_commits,

@@ -50,6 +50,28 @@ pub(crate) struct ImportRequest {
     pub(crate) is_pinned: bool,
     pub(crate) may_take_over: bool,
     pub(crate) has_parts: bool,
+    pub(crate) guard: Option<RestoreGuard>,
+}
+
+/// A value of [`Container::open_restore_object`]. The restore of a backup replaces it after its last import, and no import
+/// with this guard begins or joins an attempt afterwards. The fence refuses the writes of the earlier attempts.
+#[derive(Clone, Copy)]
+pub struct RestoreGuard {
+    /// The value's dkey and akey.
+    pub key: &'static [u8],
+    /// The value's epoch.
+    pub epoch: Epoch,
+}
+
+impl RestoreGuard {
+    async fn verify_epoch(self, container: &Container) -> Result<()> {
+        let stored = container.open_restore_object().get(self.key, self.key, &ReadPosition::Latest).await?.value;
+        if stored.is_some_and(|stored| stored.epoch == self.epoch) {
+            return Ok(());
+        }
+        let name = container.get_name();
+        Err(Error::ConditionFailed(format!("another process has taken over the restore into container {name:?}")))
+    }
 }
 
 /// The last attempt of an archive. It outlives the attempt, so that a late part finds the checkpoint.
@@ -85,6 +107,10 @@ impl ImportAttempt {
         let identity = JobIdentity::new_import(*request.archive.0.first_chunk().expect("an id has 16 bytes"));
         for _ in 0..JOIN_RETRY_COUNT_MAX {
             let last_begin = load_last_begin(&object).await?;
+            // In this order, `last_begin` is not that of a rollback in the finished container.
+            if let Some(guard) = request.guard {
+                guard.verify_epoch(container).await?;
+            }
             let own_epoch = last_begin.filter(|(last, _)| *last == identity).map(|(_, epoch)| epoch);
             if let Some(Epoch(serial)) = own_epoch {
                 let joined = Self { run: run.clone(), request, attempt: AttemptId { serial, step: request.step } };
@@ -105,8 +131,13 @@ impl ImportAttempt {
                     false => continue,
                 }
             }
-            let last_epoch = last_begin.map(|(_, epoch)| epoch);
-            match object.put_if(SETTINGS_DKEY, LAST_BEGIN_AKEY, last_epoch, identity.encode_value()).await {
+            let mut batch = container.begin_batch();
+            batch.require_value(&object, SETTINGS_DKEY, LAST_BEGIN_AKEY, last_begin.map(|(_, epoch)| epoch))?;
+            if let Some(RestoreGuard { key, epoch }) = request.guard {
+                batch.require_value_of_any_dkey(&container.open_restore_object(), key, key, Some(epoch))?;
+            }
+            batch.put_value(&object, SETTINGS_DKEY, LAST_BEGIN_AKEY, identity.encode_value())?;
+            match batch.commit().await {
                 Ok(_) | Err(Error::ConditionFailed(_)) => {}
                 Err(error) => return Err(error),
             }
@@ -300,11 +331,11 @@ impl ImportAttempt {
     async fn finish_commit(&self) -> Result<()> {
         let (container, attempt) = (self.run.get_container(), self.attempt);
         // A part that was slower than the commit may have created another one.
-        self.run.remove_marker(RunMarker::Candidate, attempt).await?;
+        let remove_candidate = || self.run.remove_marker(RunMarker::Candidate, attempt);
         let (object, akey) = (open_run_object(container), &self.request.archive.0);
         let record = load_import_record(&object, self.request.archive).await?;
         let Some(record) = record.filter(|record| record.value.attempt == attempt && !record.value.is_finished) else {
-            return Ok(());
+            return remove_candidate().await;
         };
         if self.request.is_pinned {
             container.change_checkpoint(attempt.into(), CheckpointChange::Pin).await?;
@@ -315,6 +346,8 @@ impl ImportAttempt {
             Ok(()) | Err(Error::Fenced { .. }) => {}
             Err(error) => return Err(error),
         }
+        // The attempt is no longer open, so no part promotes a later candidate, which could recreate a deleted checkpoint.
+        remove_candidate().await?;
         self.run.apply_retention(&[]).await?;
         let finished = encode_record(&ImportRecord { is_finished: true, ..record.value });
         match object.put_if(IMPORTS_DKEY, akey, Some(record.epoch), finished).await {

@@ -14,7 +14,7 @@ use super::{Import, TransferOptions, open_archive};
 use crate::format::is_data_object;
 use crate::names::{ATTEMPT_PREFIX, AttemptId, INCREMENTAL_PREFIX, is_run_array};
 use crate::record::open_run_object;
-use crate::{CheckpointReader, Run};
+use crate::{CheckpointReader, RestoreGuard, Run};
 
 /// For each checkpoint that has been restored, its id in the source and its new one.
 #[derive(Clone, Default)]
@@ -64,12 +64,15 @@ impl Run {
         directory: &Path,
         is_pinned: bool,
         ids: &mut RestoredIds,
+        guard: RestoreGuard,
         options: &TransferOptions,
     ) -> Result<()> {
         assert_eq!(options.part, Part::WHOLE, "the next checkpoint needs this one's id");
         let (archive, description) = open_archive(directory).await?;
         let (header, description) = (archive.get_header(), Description { is_pinned, ..description });
-        let import = Import::begin(self.get_container(), (header.id, header.file_count), &description, options).await?;
+        let import =
+            Import::begin(self.get_container(), (header.id, header.file_count), &description, options, Some(guard))
+                .await?;
         let outcome = Import { restored_ids: Some(ids.clone()), ..import }.read_archive(&archive).await?;
         ids.0.insert(description.source_id, outcome.id);
         Ok(())

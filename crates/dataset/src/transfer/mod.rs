@@ -28,7 +28,7 @@ pub use self::backup::{RestoredIds, check_archive};
 use self::contents::{ARCHIVE_KIND, Description, RecordKey};
 use self::destination::Destination;
 use self::source::Source;
-use crate::attempt::{ImportAttempt, ImportRequest};
+use crate::attempt::{ImportAttempt, ImportRequest, RestoreGuard};
 use crate::names::AttemptId;
 use crate::{CheckpointSelector, Run};
 
@@ -99,7 +99,8 @@ impl Run {
         let header = archive.get_header();
         // A takeover must not precede a refusal that needs no reading.
         archive.check_files(options.part.select_files(header.file_count).collect()).await?;
-        let import = Import::begin(self.get_container(), (header.id, header.file_count), &description, options).await?;
+        let import =
+            Import::begin(self.get_container(), (header.id, header.file_count), &description, options, None).await?;
         import.read_archive(&archive).await
     }
 
@@ -113,7 +114,8 @@ impl Run {
         self.use_source(selector, options.part, async |source| {
             let (plan, container) = (&source.plan, destination.get_container());
             let import =
-                Import::begin(container, (source.id, plan.get_file_count()), &source.description, options).await?;
+                Import::begin(container, (source.id, plan.get_file_count()), &source.description, options, None)
+                    .await?;
             let copy =
                 import.run_part(|file| plan.count_file_bytes(file), |file, pipeline| plan.load_file(file, pipeline));
             source.retain_until_complete(import.attempt.get_id().serial, copy).await
@@ -195,10 +197,12 @@ impl<'a> Import<'a> {
         (archive, file_count): (ArchiveId, u32),
         description: &'a Description,
         options: &'a TransferOptions,
+        guard: Option<RestoreGuard>,
     ) -> Result<Self> {
         let &Description { step, begin_time, is_pinned, .. } = description;
         let (may_take_over, has_parts) = (options.may_take_over, options.part != Part::WHOLE);
-        let request = ImportRequest { archive, file_count, step, begin_time, is_pinned, may_take_over, has_parts };
+        let request =
+            ImportRequest { archive, file_count, step, begin_time, is_pinned, may_take_over, has_parts, guard };
         let attempt = Box::pin(ImportAttempt::join(container, request)).await?;
         Ok(Self { attempt, file_count, description, options, restored_ids: None })
     }
