@@ -17,7 +17,7 @@ import posixpath
 import re
 import shutil
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from pathlib import PurePosixPath
 from typing import Any
@@ -411,7 +411,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         with guard_write():
             self._get_native().replace_items([], [((os.fsencode(path), None), None) for path in paths], [])
 
-    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+    def cp_file(self, path1: str, path2: str, _find_sources: Callable[[], set[str]] = set, **options: Any) -> None:
         if self.isdir(path1):
             self._refuse_legacy_deletion(path1)
             self._refuse_legacy_deletion(path2)
@@ -419,8 +419,23 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         elif all(posixpath.basename(self._strip_protocol(path)) == SHAPE_FLAG_NAME for path in (path1, path2)):
             self._get_native().replace_items([], [((self._encode_path(path2), None), memoryview(b""))], [])
         elif self._strip_protocol(path1) != self._strip_protocol(path2):
-            with self.open(path1, "rb") as source, self._open_replacement(path2, "overwrite") as target:
+            source = self._open_copy_source(self._strip_protocol(path1), _find_sources)
+            with source, self._open_replacement(path2, "overwrite") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)
+
+    def _open_copy_source(self, path: str, find_sources: Callable[[], set[str]]) -> Any:
+        """A Zarr chunk outside the shape cannot be opened, but may be copied together with its array's flag."""
+        try:
+            return self.open(path, "rb")
+        except InvalidArgumentError:
+            flag_paths = {str(directory / SHAPE_FLAG_NAME) for directory in PurePosixPath(path).parents}
+            if path in flag_paths or flag_paths.isdisjoint(find_sources()):
+                raise
+        fields = self._get_native().read_item((os.fsencode(path), None), 0, None, None, [])
+        if fields is None:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+        _, _, data, _ = fields
+        return io.BytesIO(data)
 
     def replace(self, source: str, target: str) -> None:
         """Rename a file or a directory atomically, like `os.replace`."""
@@ -441,6 +456,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         # By default, fsspec's recursive copy succeeds without the sources that are missing.
         paths = _expand_copies(self, path1, self, path2, recursive, maxdepth)
+        options["_find_sources"] = functools.cache(lambda: set(self.expand_path(paths[0], recursive, maxdepth)))
         super().copy(*paths, recursive, maxdepth, on_error or "raise", **options)
 
     def get(

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
@@ -255,12 +254,30 @@ def test_file_copy_without_the_flag_keeps_outer_elements_as_a_local_shrink_does(
         assert array[5, 3] == VALUES[5, 3]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
-def test_file_copy_without_the_flag_has_no_outer_chunks(run: epochstore.Run, tmp_path: Path) -> None:
-    interrupt_shrink(open_url_store(run, "data.zarr"))
-    FileSystem(run).get("data.zarr/g/a/zarr.json", str(tmp_path / "zarr.json"))
-    with contextlib.suppress(epochstore.InvalidArgumentError):
-        FileSystem(run).get("data.zarr/g/a/c", str(tmp_path / "c"), recursive=True)
-    array = zarr.open_array(tmp_path)
-    array.resize(OUTER_SHAPE)
-    np.testing.assert_array_equal(array[6:], EXPECTED_VALUES[6:])
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("is_append", [False, True])
+def test_file_copy_without_the_flag_has_no_outer_chunks(
+    run: epochstore.Run, tmp_path: Path, layout: str, is_append: bool
+) -> None:
+    store, file_system = open_url_store(run, "data.zarr"), FileSystem(run)
+    array = start_append(store, layout)[0] if is_append else interrupt_shrink(store, layout)
+    read_functions: list[Callable[[str], Any]] = [
+        file_system.cat_file,
+        lambda path: file_system.cat([path]),
+        lambda path: file_system.open(path).close(),
+        lambda path: file_system.get(path, str(tmp_path / "chunk")),
+        lambda path: file_system.cp(path, "chunk"),
+    ]
+    file_system.copy("data.zarr", "copy.zarr", recursive=True)
+    assert file_system.du("copy.zarr") == file_system.du("data.zarr")
+    for directory in ("data.zarr", "copy.zarr"):
+        indices = [(0, 0), (2, 1), (3, 0), (0, 2), (11, 2)]
+        paths = [f"{directory}/g/a/{array.metadata.encode_chunk_key(index)}" for index in indices]
+        for read_file in read_functions:
+            for path in paths[:2]:
+                read_file(path)
+            for path in paths[2:]:
+                with pytest.raises(epochstore.InvalidArgumentError, match="unfinished append or resize"):
+                    read_file(path)
+    file_system.rm("copy.zarr", recursive=True)
+    assert not file_system.exists("copy.zarr")

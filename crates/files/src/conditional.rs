@@ -125,7 +125,11 @@ impl FileSystem {
         .await
     }
 
-    async fn read_slice(&self, node: Node, select_range: impl Fn(usize) -> Range<usize>) -> Result<(usize, Bytes)> {
+    pub(crate) async fn read_slice(
+        &self,
+        node: Node,
+        select_range: impl Fn(usize) -> Range<usize>,
+    ) -> Result<(usize, Bytes)> {
         self.check_open(node, &node.describe(), false)?;
         if let Some((length, bytes)) = self.read_short_slice(node, node.describe(), &select_range).await? {
             return Ok((length, bytes.into()));

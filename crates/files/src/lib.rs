@@ -31,6 +31,7 @@ mod mount_source;
 mod moves;
 mod observed_node;
 mod open_files;
+mod outer_chunks;
 mod paths;
 mod range_read;
 mod read;

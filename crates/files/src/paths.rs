@@ -1,7 +1,7 @@
 //! Operations by path. A path starts at the root, with or without a leading `/`, and follows no symbolic link.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, join, stream};
 
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
@@ -53,8 +53,13 @@ impl FileSystem {
 
     /// Opens the file at `path`.
     pub async fn open_path(&self, path: &[u8], options: OpenOptions) -> Result<File> {
-        let (directory, name) = self.resolve_file_parent(path).await?;
-        self.open_entry(directory, name, options).await.map_err(|error| self.add_path(error, path))
+        let entries = self.resolve_file_entries(path).await?;
+        let (directory, name) = entries[0];
+        let checked_entries = if options.is_writable { Vec::new() } else { entries };
+        let (result, check) =
+            join!(self.open_entry(directory, name, options), self.check_outer_chunk(checked_entries.into_iter()));
+        let file = result.map_err(|error| self.add_path(error, path))?;
+        check.map(|()| file)
     }
 
     /// Creates a directory whose parent exists.
@@ -105,11 +110,18 @@ impl FileSystem {
         })
     }
 
-    pub(crate) async fn resolve_file_parent<'a>(&self, path: &'a [u8]) -> Result<(Node, &'a [u8])> {
-        if split_path(path).is_empty() {
-            return Err(FileError::IsDirectory(quote_name(path)));
+    /// Returns the (directory, name) of the file at `path`, and then those of its ancestors.
+    pub(crate) async fn resolve_file_entries<'a>(&self, path: &'a [u8]) -> Result<Vec<(Node, &'a [u8])>> {
+        let mut names = split_path(path);
+        let file_name = names.pop().ok_or_else(|| FileError::IsDirectory(quote_name(path)))?;
+        let (mut directory, mut entries) = (Node::ROOT, Vec::new());
+        for name in names {
+            entries.push((directory, name));
+            directory = self.look_up_subdirectory(directory, name).await.map_err(|error| self.add_path(error, path))?;
         }
-        self.resolve_parent(path).await
+        entries.push((directory, file_name));
+        entries.reverse();
+        Ok(entries)
     }
 
     async fn resolve_parent<'a>(&self, path: &'a [u8]) -> Result<(Node, &'a [u8])> {

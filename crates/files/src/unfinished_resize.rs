@@ -12,8 +12,8 @@ use crate::{FileSystem, Node, Result};
 /// and no leading dot, which `cp -r DIRECTORY/*` would skip.
 pub(crate) const RESIZE_FLAG_NAME: &[u8] = b"unfinished-zarr-resize";
 const SHAPE_MARKER_AKEY: &[u8] = MARKER_AKEYS[1];
-const ARRAY_DOCUMENT_NAMES: [&[u8]; 2] = [b"zarr.json", b".zarray"];
-const REMEDY: &str = "its Zarr array has an unfinished append or resize, whose values a growth would show; \
+pub(crate) const ARRAY_DOCUMENT_NAMES: [&[u8]; 2] = [b"zarr.json", b".zarray"];
+pub(crate) const REMEDY: &str = "its Zarr array has an unfinished append or resize, whose values a growth would show; \
     wait for it, or open the array at its epochstore:// URL and call array.resize(array.shape)";
 
 /// Returns whether [`FileSystem::check_unfinished_resize`] can refuse a write of `name`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochstore_client::{Epoch, Error, ReadPosition};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, join, stream};
 
 use crate::error::quote_name;
 use crate::metadata::convert_data_error;
@@ -28,11 +28,15 @@ impl FileSystem {
     /// because it is long, has been replaced meanwhile, or that epoch has been reclaimed.
     pub async fn read_short_file(&self, path: &[u8]) -> Result<Option<(Node, Vec<u8>)>> {
         let look_up_file = async {
-            let (directory, name) = self.resolve_file_parent(path).await?;
-            let node = self.look_up_entry(directory, name).await.map_err(|error| self.add_path(error, path))?;
+            let entries = self.resolve_file_entries(path).await?;
+            let (directory, name) = entries[0];
+            let (result, check) =
+                join!(self.look_up_entry(directory, name), self.check_outer_chunk(entries.into_iter()));
+            let node = result.map_err(|error| self.add_path(error, path))?;
             let label = format!("file {}", quote_name(name));
             self.check_open(node, &label, false).map_err(|error| self.add_path(error, path))?;
             self.check_unfinished_resize(directory, name, false).await?;
+            check?;
             Ok(Some((node, label)))
         };
         let Some((node, label)) = ignore_stale_read(look_up_file.await)? else { return Ok(None) };
@@ -83,7 +87,7 @@ impl FileSystem {
         self.commit_before_rename(None).await?;
         for (path, _) in files.iter().filter(|(path, _)| split_path(path).pop().is_none_or(is_guarded_name)) {
             let check = async {
-                let (directory, name) = self.resolve_file_parent(path).await?;
+                let (directory, name) = self.resolve_file_entries(path).await?[0];
                 self.look_up_entry(directory, name).await?;
                 self.check_unfinished_resize(directory, name, true).await
             };

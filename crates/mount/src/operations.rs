@@ -106,7 +106,12 @@ impl Operations {
         let (location, is_write) = (inode.location.lock().clone(), flags.0 & libc::O_ACCMODE != libc::O_RDONLY);
         let check = file_system.check_unfinished_resize(location.parent, location.name.as_bytes(), is_write);
         check.await.map_err(report_error)?;
-        let result = file_system.open_node(inode.node, file_system.is_writable()).await;
+        let entries = std::iter::successors((!is_write).then_some(location), |child| {
+            Some(self.state.get_inode(INodeNo(child.parent.get_inode_number())).ok()?.location.lock().clone())
+        });
+        let check = file_system.check_outer_chunk(entries.map(|entry| (entry.parent, entry.name.into_encoded_bytes())));
+        let (result, check) = tokio::join!(file_system.open_node(inode.node, file_system.is_writable()), check);
+        check.map_err(report_error)?;
         let result = match (result, &*inode.observed_node.lock()) {
             (Err(FileError::Removed(_)), Some(observed)) if !request_retry() => {
                 file_system.open_observed_node(observed, file_system.is_writable())

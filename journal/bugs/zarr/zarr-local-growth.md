@@ -34,9 +34,13 @@ deletion of the document beside a marker, as a mount does.
 - Refusing `list` and `list_prefix` was rejected: recursion with `list_dir` and computed keys bypass it, and `nbytes_stored` would fail beside a live append.
 - Refusing boundary chunks in the store was rejected: without another patch, a store cannot tell an asynchronous array's read from a copy's.
 
-**Not covered.** At the level of files, the flag is part of the array: a copy that names its files and excludes the flag is incomplete. For boundary chunks that is external, because
-it opens them as a reader does. For whole outer chunks it is not: no reader opens them, and a local shrink to a chunk boundary leaves nothing.
-Refusing their files would add a walk through the ancestors to every open of a numeric name, and the files crate would have to parse the document. A copy that overlaps
+**Copies of chosen files** can exclude the flag, as `cp -r c zarr.json` does. So a chunk that lies wholly outside the shape cannot be opened for reading either: no reader of
+that shape opens it, and a local shrink to a chunk boundary leaves none. For a name that can be a chunk key, the files crate looks up the flag in each ancestor that can be the array,
+in one request that is concurrent with the open. It parses the document only beside a flag, and refuses nothing if that fails or the grid is not regular. Other names cost no request.
+A mount takes the ancestors from its last lookups. `FileSystem.copy` reads such a chunk as the URL's store does, if the flag is among its sources.
+A mount's reader that opened the array before a shrink gets `EINVAL` for the truncated chunks until they are deleted.
+
+**Not covered.** A copy that excludes the flag still has the outer elements of boundary chunks. That is external, because it opens them as a reader does. A copy that overlaps
 the commit of a shape can pair the old document with new chunks, as in any store; copy from a snapshot.
 
 **Tests.** `zarr_local_growth_after_killed_resize`, `test_zarr_key_copies.py`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
