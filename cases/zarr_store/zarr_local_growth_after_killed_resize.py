@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import signal
 import subprocess
+import time
 from unittest import mock
 
 import numpy as np
@@ -20,6 +21,7 @@ from epochstore.zarr_store import ZarrStore
 from files_support import mount_container
 from support import IS_CONTROL, assert_equal, run_case
 
+DIRECTORY_CACHE_SECONDS = 1
 EXPECTED_VALUES = [[1]] + [[0]] * 5
 
 
@@ -75,6 +77,8 @@ def check_behaviour(pool):
                 assert_equal(grow_array(path), "EINVAL", f"growth of {name} on the mount")
                 assert_equal(copy_array(path, f"failed-{name}"), [False] * 4, f"copies of {name}")
                 zarr.open_array(url).resize((1, 1))
+                # `tar` fails if the cached attributes of a changed directory expire while it reads that directory.
+                time.sleep(DIRECTORY_CACHE_SECONDS)
             assert_equal(copy_array(path, f"copy-{name}"), [True] * 4, f"copies of {name} without outer values")
             assert_equal([grow_array(f"copy-{name}"), grow_array(path)], [EXPECTED_VALUES] * 2, f"grown {name}")
     return "no growth shows a value outside the shape"
