@@ -240,8 +240,8 @@ impl ImportAttempt {
 
     fn report_end(&self) -> Error {
         Error::ConditionFailed(format!(
-            "the import of step {} into run {:?} was ended by another job, a rollback, a deletion or an accepted loss; \
-             repeat all its parts",
+            "the import of step {} into run {:?} was ended by another job, a rollback, a deletion, a restart of the pool \
+             or an accepted loss; repeat all its parts",
             self.attempt.step,
             self.run.get_container().get_name()
         ))
@@ -304,7 +304,12 @@ impl ImportAttempt {
         let candidate = container.create_candidate(attempt.into()).await?;
         // It closes the candidate's epoch. It is atomic, so a later part's candidate has all data or no completion record.
         object.punch_all().await?;
-        if !self.list_unrecorded_files(&ReadPosition::Epoch(candidate.epoch)).await?.is_empty() {
+        let has_all_files = match self.list_unrecorded_files(&ReadPosition::Epoch(candidate.epoch)).await {
+            // The candidate has an epoch at which the whole pool was stopped. Every repetition would find it again.
+            Err(Error::EpochReclaimed { .. }) => false,
+            result => result?.is_empty(),
+        };
+        if !has_all_files {
             self.run.remove_marker(RunMarker::Candidate, attempt).await?;
             return Err(self.report_end());
         }
