@@ -51,6 +51,7 @@ current ones.
 - [rank-processes](rank-processes.md): timelines and profiles of checkpoints and restarts, and the growing get buffer.
 - [rank-measurements](rank-measurements.md): every target for one process per rank, with its measured value.
 - [release-4-measurements](release-4-measurements.md): the fourth release on limited links, one disk and models' shapes, against its targets.
+- [release-6-checks](release-6-checks.md): what the last history check and new simulator seeds found in 0.6.0.
 - [release-3-measurements](release-3-measurements.md): the third release on one machine.
 - [release-2-measurements](release-2-measurements.md): the second release on one machine.
 - [release-2-scaling](release-2-scaling.md): the second release on up to 256 server machines.
