@@ -111,6 +111,8 @@ async fn a_slow_server_loses_its_roles_and_regains_them_and_no_fragment_moves() 
     })
     .await;
     test.settle_and_audit().await;
+    // `write_until` drops an append, whose fragment may still wait for commits of 500 ms on the slow device.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     let slow = test.wait_for_status(|status| status.health == Health::Impaired).await;
     let summary = &slow.servers[index];
     assert_eq!((slow.health, summary.state, summary.led_group_count), (Health::Impaired, ServerState::Slow, 0));
@@ -121,7 +123,8 @@ async fn a_slow_server_loses_its_roles_and_regains_them_and_no_fragment_moves() 
         "{metrics}"
     );
     let later = write_until(&test, |status| status.stripe_count > slow.stripe_count + 40).await;
-    assert!((1..=count_fragments(&slow)).contains(&count_fragments(&later)));
+    let (slow_count, later_count) = (count_fragments(&slow), count_fragments(&later));
+    assert!((1..=slow_count).contains(&later_count), "the fragment count went from {slow_count} to {later_count}");
     assert_eq!(later.tolerated_failure_count, 2);
 
     set_device_fault(&test.cluster, index, DeviceFault::Slow, None).unwrap();
