@@ -2,6 +2,7 @@
 //! once. The name of the symbolic link through which it is started selects the client.
 
 mod array_rollback;
+mod attached_writer_exit;
 mod chained_batches;
 mod create_array;
 mod crossing_boxes;
@@ -10,6 +11,8 @@ mod future_epoch;
 mod many_snapshots;
 mod missing_keys;
 mod repeated_quota;
+mod rewrite_grid;
+mod roll_back_all_arrays;
 mod rollback_above_quota;
 mod runtime_exit;
 mod unclosed_snapshot;
@@ -25,6 +28,9 @@ fn main() -> ExitCode {
     let program_path = std::env::args().next().unwrap_or_default();
     match program_path.rsplit('/').next().unwrap_or_default() {
         "array_rollback" => run_client(array_rollback::main),
+        "attached_writer_exit" => run_client(attached_writer_exit::main),
+        "roll_back_all_arrays" => run_client(roll_back_all_arrays::main),
+        "rewrite_grid" => run_client(rewrite_grid::main),
         "chained_batches" => run_client(chained_batches::main),
         "create_array" => run_client(create_array::main),
         "crossing_boxes" => run_client(crossing_boxes::main),

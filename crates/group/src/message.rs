@@ -175,14 +175,14 @@ mod tests {
             compute_encoding_digest::<Entry>(),
         ];
         let expected = [2495294450, 1688349099, 2812203287];
-        assert_eq!((WIRE_FORMAT_VERSION, digests), (6, expected), "{CHANGED_ENCODING_MESSAGE}");
+        assert_eq!((WIRE_FORMAT_VERSION, digests), (7, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 
     #[test]
     fn log_entries_keep_their_encoding_within_a_disk_format_version() {
         assert_eq!(
             (DISK_FORMAT_VERSION, compute_encoding_digest::<Entry>()),
-            (6, 2812203287),
+            (7, 2812203287),
             "the encoding of a log entry has changed: raise DISK_FORMAT_VERSION unless it is unreleased, and add a fixture"
         );
     }

@@ -130,7 +130,7 @@ fn the_estimate_is_close_to_the_allocated_bytes() {
     let allocated_bytes = ALLOCATED_BYTES.load(Ordering::Relaxed) - start_bytes;
     assert!(allocated_bytes < 24 * ITEM_COUNT as usize, "{ITEM_COUNT} archived units take {allocated_bytes} bytes");
     let digest = compute_crc32c(&index.encode().into_bytes());
-    assert_eq!((DISK_FORMAT_VERSION, digest), (6, 1320883915), "the encoding of an archive has changed");
+    assert_eq!((DISK_FORMAT_VERSION, digest), (7, 1320883915), "the encoding of an archive has changed");
     ratios.push(("archived units", false, index.get_memory_bytes() as f64 / allocated_bytes as f64));
     println!("{ratios:.2?}");
     assert!(ratios.iter().all(|(.., ratio)| (0.8..1.6).contains(ratio)));

@@ -8,10 +8,10 @@ use serde::de::DeserializeOwned;
 use crate::{Error, Result};
 
 /// Version of frames and messages. Peers compare it in the handshake.
-pub const WIRE_FORMAT_VERSION: u16 = 6;
+pub const WIRE_FORMAT_VERSION: u16 = 7;
 /// Version of a target directory, which its superblock stores. Raise it for anything that the previous release cannot
 /// read, a new enum variant in a stored record included.
-pub const DISK_FORMAT_VERSION: u16 = 6;
+pub const DISK_FORMAT_VERSION: u16 = 7;
 
 /// Returns the package version and the format versions, as `--version` prints them.
 pub fn get_version_text() -> &'static str {
