@@ -11,11 +11,8 @@ The client is programs/src/rewrite_grid.rs.
 import concurrent.futures
 import itertools
 import os
-import shutil
 import time
-from pathlib import Path
 
-import support
 from access_support import link_rust_program
 from support import IS_CONTROL, assert_true, describe_process, run_case, run_process
 
@@ -24,6 +21,7 @@ LENGTH = 2048
 PUT_SECONDS_MAX = 4
 HISTORY_WINDOW_SECONDS = 10
 REPETITION_COUNT = 3
+
 
 def restore_beside_puts(pool):
     """Return the result of the restore, and the duration of the slowest put into another container meanwhile."""

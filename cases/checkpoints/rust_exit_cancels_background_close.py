@@ -5,8 +5,6 @@ its handle first. The client is programs/src/attached_writer_exit.rs.
 Promises: CK12, CK27. Kind: no fault; the commit stays pending.
 """
 
-import os
-
 from access_support import link_rust_program
 from support import IS_CONTROL, assert_equal, list_complete_steps, run_case, run_process
 
