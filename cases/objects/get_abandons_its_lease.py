@@ -22,7 +22,7 @@ def check_behaviour(pool):
     write_checkpoint(run, 1)
     run.open_array("data", create=True).write(ARRAY_BYTES - 1, b"x")
     with run.open_checkpoint() as checkpoint, ThreadPoolExecutor(32) as threads:
-        readers = list(threads.map(epochstore.Checkpoint.protect, [checkpoint] * READER_COUNT))
+        readers = list(threads.map(run.open_checkpoint, [checkpoint.step] * READER_COUNT))
         assert_true(0 < count_leases(pool) < READER_COUNT, "unexpected success of all requests for a lease")
         get = subprocess.Popen(["epochstore", "get", "run/data"], stdout=subprocess.PIPE)
         get.stdout.read(1)

@@ -29,8 +29,9 @@ def check_behaviour(pool: LocalPool) -> str:
     attempt = begin_step(other_run, 1)
     attempt.flush()
     if not IS_CONTROL:
-        # It stands for the write of a job whose beginning is lost.
-        run.open_array("incremental/field").write(0, b"\x09")
+        # It stands for the array of a job whose beginning is lost.
+        run.delete_array("incremental/field")
+        run.open_array("incremental/field", create=True)
         pool.run_command("pool", "recover", "--pool", pool.directory / "server-key.toml", "--accept-loss")
     refusal = capture_refusal(attempt.commit, epochstore.ConditionFailedError)
     assert_equal(refusal is None, IS_CONTROL, "the success of the open attempt's commit")

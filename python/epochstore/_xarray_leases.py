@@ -5,17 +5,18 @@ from __future__ import annotations
 import contextlib
 import threading
 import uuid
+import warnings
 import weakref
 from typing import Any, Self
 
 from epochstore._arguments import check_step
 from epochstore._xarray_run import map_concurrently
-from epochstore.errors import EpochReclaimedError, Error, NotFoundError
+from epochstore.errors import EpochReclaimedError, Error, NoSpaceError, NotFoundError
 from epochstore.reader import Checkpoint
 from epochstore.run import Run
 
-# A container has room for about 1,200 leases. A dataset with more checkpoints than this holds one range lease instead.
-LEASE_COUNT_MAX = 1000
+# A container has room for about 1,200 leases. A dataset with more checkpoints than this holds the two of a range.
+LEASE_COUNT_MAX = 4
 # A loaded dataset can be unpickled while the pool is down. After this timeout, the request continues in the background.
 _UNPICKLING_TIMEOUT_SECONDS = 5.0
 
@@ -26,31 +27,55 @@ _copies: weakref.WeakValueDictionary[int, DatasetLeases] = weakref.WeakValueDict
 
 
 def open_steps(run: Run, steps: list[int], *, may_skip_deleted: bool) -> list[Checkpoint]:
-    """Open the latest checkpoint of each step."""
-    range_lease = _acquire_range_lease(run, steps) if len(steps) > LEASE_COUNT_MAX else None
+    """Open the latest checkpoint of each step. Raise `NoSpaceError` if one would have no lease."""
+    range_lease, leased_epochs = _acquire_range_lease(run, steps) if len(steps) > LEASE_COUNT_MAX else (None, range(0))
 
     def open_step(step: int) -> Checkpoint | None:
         try:
-            checkpoint = run.open_checkpoint(step)
+            checkpoint = run._open_checkpoint_silently(step)
         except NotFoundError:
             if may_skip_deleted:
                 return None
             raise
-        if range_lease is not None and checkpoint.epoch <= range_lease.epoch:
+        if checkpoint.epoch in leased_epochs:
             checkpoint.close()
             checkpoint._shared_lease = range_lease
+        elif checkpoint._get_native().get_lease_warning():
+            with checkpoint:
+                return checkpoint.protect()
         return checkpoint
 
     return [checkpoint for checkpoint in map_concurrently(open_step, steps) if checkpoint is not None]
 
 
-def _acquire_range_lease(run: Run, steps: list[int]) -> Checkpoint | None:
-    selected_steps = set(map(check_step, steps))
-    for info in reversed(run.list_checkpoints()):
-        if info.is_complete and info.step in selected_steps:
-            with contextlib.suppress(NotFoundError, EpochReclaimedError), run.open_checkpoint(id=info.id) as newest:
-                return newest._protect_range()
-    return None
+def _acquire_range_lease(run: Run, steps: list[int]) -> tuple[Checkpoint | None, range]:
+    """Return a handle that protects the latest checkpoints of `steps`, and the epochs that it protects."""
+    selected_steps, previous_infos = set(map(check_step, steps)), None
+    while True:
+        latest = {info.step: info for info in run.list_checkpoints() if info.is_complete}
+        infos = sorted((info.epoch or 0, info.id) for step, info in latest.items() if step in selected_steps)
+        if not infos or infos == previous_infos:
+            return None, range(0)
+        previous_infos, (first_epoch, _), (last_epoch, last_id) = infos, infos[0], infos[-1]
+        # Retention can delete either end after the listing.
+        with (
+            contextlib.suppress(NotFoundError, EpochReclaimedError),
+            run._open_checkpoint_silently(None, id=last_id) as newest,
+        ):
+            return _protect_range(newest, first_epoch), range(first_epoch, last_epoch + 1)
+
+
+def _protect_range(newest: Checkpoint, first_epoch: int) -> Checkpoint:
+    return Checkpoint(newest.pool, newest._get_native().protect_range(first_epoch))
+
+
+def _protect_checkpoints(checkpoints: list[Checkpoint]) -> Checkpoint:
+    """Return one handle that protects those of `checkpoints` that are still readable."""
+    *older_checkpoints, newest = sorted(checkpoints, key=lambda checkpoint: checkpoint.epoch)
+    for oldest in older_checkpoints:
+        with contextlib.suppress(EpochReclaimedError):
+            return _protect_range(newest, oldest.epoch)
+    return newest.protect()
 
 
 class DatasetLeases:
@@ -101,8 +126,12 @@ class DatasetLeases:
             lease = _leases_of_copies.get(self._id)
             # A forked child does not hold its parent's lease.
             if lease is None or lease._find_native() is None:
-                newest = max(self._checkpoints, key=lambda checkpoint: checkpoint.epoch)
-                lease = newest._protect_range() if len(self._checkpoints) > 1 else newest.protect()
+                try:
+                    lease = _protect_checkpoints(self._checkpoints)
+                except NoSpaceError as error:
+                    message = f"an unpickled dataset has no lease, so only its original protects it: {error}"
+                    warnings.warn(message, RuntimeWarning, stacklevel=1)
+                    return
             if self._open_paths:
                 _leases_of_copies[self._id] = lease
                 for checkpoint in self._checkpoints:

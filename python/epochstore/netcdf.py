@@ -10,6 +10,7 @@ import contextlib
 import functools
 import os
 import tempfile
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
@@ -47,7 +48,7 @@ from epochstore._netcdf_tree import (
 )
 from epochstore._netcdf_worker import Worker, translate_errors
 from epochstore._output_files import check_output_path, publish_file
-from epochstore.errors import InvalidArgumentError
+from epochstore.errors import InvalidArgumentError, NoSpaceError
 from epochstore.reader import Checkpoint, Variable
 from epochstore.run import Run
 from epochstore.transfer import Part, check_part
@@ -139,7 +140,7 @@ def export_netcdf(
     )
     check_output_path(output_path, overwrite)
     with (
-        checkpoint.protect() as protected,
+        _protect_source(checkpoint) as protected,
         tempfile.TemporaryDirectory(prefix=".epochstore-export-", dir=output_path.parent) as directory,
         Worker(directory) as worker,
     ):
@@ -163,10 +164,19 @@ def export_cdf5(
     `part=(index, count)` writes one share of the file. Parts run in any order or at once, and the last completes it.
     """
     part, names, worker_count = check_part(part), _check_names(variables), _resolve_worker_count(worker_count)
-    with checkpoint.protect() as protected:
+    with _protect_source(checkpoint) as protected:
         source = protected._get_native().compute_source_digest().hex()
         layout = build_layout(*select_variables(protected, names), protected.step, source)
         return SegmentedExport(protected, layout, Path(path).absolute(), overwrite).run_part(part, worker_count)
+
+
+def _protect_source(checkpoint: Checkpoint) -> contextlib.AbstractContextManager[Checkpoint]:
+    """Other readers' leases must not prevent an export, so without room for another it relies on the caller's."""
+    try:
+        return checkpoint.protect()
+    except NoSpaceError as error:
+        warnings.warn(f"the export of {checkpoint!r} has no lease of its own: {error}", RuntimeWarning, stacklevel=3)
+        return contextlib.nullcontext(checkpoint)
 
 
 def _check_names(variables: Iterable[str] | None) -> list[str] | None:

@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import os
+import warnings
+import weakref
+from typing import Any
 
 from epochstore import _native
 from epochstore._arguments import build_selector, check_integer, check_step
@@ -20,6 +23,9 @@ class Run(Container):
     or by default on the latest complete one. It raises `NotFoundError` if there is none.
     """
 
+    # The job's position when this handle was copied by pickle or fork.
+    _copied_position: bytes | None = None
+
     def begin_checkpoint(
         self,
         step: int,
@@ -32,8 +38,9 @@ class Run(Container):
     ) -> CheckpointWriter:
         """Begin a checkpoint. Call it in one process, and pickle the result to the others.
 
-        Each `Run` object is one job. Its first checkpoint takes the run over: unfinished attempts of earlier jobs are
-        reclaimed, and their writes raise `FencedError`.
+        Each `Run` object is one job, and a copy by pickle or fork is a new one at the same position. A job's first
+        checkpoint takes the run over: unfinished attempts of earlier jobs are reclaimed, and their writes raise
+        `FencedError`.
 
         Incremental variables continue from the base that `base_step` or `base_id` names, or from none with `no_base`.
         The default is the job's position: the checkpoint that it last opened, committed or began from, and at first the
@@ -58,8 +65,14 @@ class Run(Container):
         return CheckpointWriter(self.pool, step, native)
 
     def open_checkpoint(self, step: int | None = None, *, id: int | None = None) -> Checkpoint:
-        """Open a complete checkpoint, and keep it from retention until it is closed."""
-        return Checkpoint(self.pool, self._get_native().open_checkpoint(build_selector(step, id)))
+        """Open a complete checkpoint, and keep it from retention until it is closed.
+
+        If the pool service has no room for its lease, this emits a `RuntimeWarning`, and asks again every minute.
+        """
+        checkpoint = self._open_checkpoint_silently(step, id=id)
+        if message := checkpoint._get_native().get_lease_warning():
+            warnings.warn(message, RuntimeWarning, stacklevel=2)
+        return checkpoint
 
     def list_checkpoints(self) -> list[CheckpointInfo]:
         """List the complete checkpoints and the incomplete attempts, in the order in which they began."""
@@ -147,3 +160,38 @@ class Run(Container):
     def get_retention(self) -> int | None:
         """Return the setting of `set_retention`."""
         return self._get_native().get_retention()
+
+    def __getstate__(self) -> dict[str, Any]:
+        self._record_position()
+        return super().__getstate__()
+
+    def _open_checkpoint_silently(self, step: int | None, *, id: int | None = None) -> Checkpoint:
+        """The caller must check the lease."""
+        return Checkpoint(self.pool, self._get_native().open_checkpoint(build_selector(step, id)))
+
+    def _record_position(self) -> None:
+        if native := self._find_native():
+            self._copied_position = native.export_position()
+
+    def _set_native(self, native: _native.Container) -> None:
+        _attached_runs[id(self)] = self
+        super()._set_native(native)
+
+    def _attach_native(self) -> _native.Container:
+        native = super()._attach_native()
+        if self._copied_position is not None:
+            native.import_position(self._copied_position)
+        return native
+
+
+# By `id`, because equal runs are separate jobs.
+_attached_runs: weakref.WeakValueDictionary[int, Run] = weakref.WeakValueDictionary()
+
+
+def _record_positions() -> None:
+    for reference in _attached_runs.valuerefs():
+        if (run := reference()) is not None:
+            run._record_position()
+
+
+os.register_at_fork(before=_record_positions)

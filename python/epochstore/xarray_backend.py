@@ -126,7 +126,7 @@ def _open_groups(
     elif step is None or isinstance(step, slice | Iterable):
         checkpoints, is_stacked = _open_checkpoints(source, step), True
     else:
-        checkpoints = [source.open_checkpoint(step)]
+        checkpoints = open_steps(source, [step], may_skip_deleted=False)
 
     root_path = (group or "").strip("/")
     decoded = map_concurrently(lambda opened: decode_groups(opened, root_path, is_recursive, options), checkpoints)

@@ -240,9 +240,44 @@ def test_array_that_precedes_the_acquisition_is_refused(run: epochstore.Run) -> 
 
 def test_restart_inherits_no_array_that_the_manifest_lacks(run: epochstore.Run) -> None:
     with run.begin_checkpoint(1):
-        run.open_array("incremental/total", create=True).write(0, b"foreign")
+        run.open_array("incremental/total", create=True)
     write_element(run.pool.container(run.name), 2)
     assert run.open_checkpoint(2)["total"][:].tolist() == [0, 0, 2, 0, 0, 0]
+
+
+def test_only_an_attempt_changes_an_incremental_array(run: epochstore.Run) -> None:
+    run.open_array("incremental/notes", create=True).write(0, b"the container is not a run yet")
+    with run.begin_checkpoint(1) as checkpoint:
+        checkpoint.define("flags", 4, "u1", incremental=True)[:] = 1
+    array = run.open_array("incremental/flags")
+    for change in (lambda: array.write(0, b"\x09"), lambda: array.punch(0, 2)):
+        with pytest.raises(epochstore.InvalidArgumentError, match="belongs to the checkpoints"):
+            change()
+    with run.begin_checkpoint(2) as checkpoint:
+        checkpoint.define("flags", 4, "u1", incremental=True)[3] = 2
+    assert run.open_checkpoint(2)["flags"][:].tolist() == [1, 1, 1, 2]
+
+
+def test_pickled_run_keeps_the_position(run: epochstore.Run) -> None:
+    for step in (1, 3):
+        write_element(run, step)
+    job = run.pool.container(run.name)
+    job.open_checkpoint(1).close()
+    # A copy that has not attached passes the position on.
+    pickled_job = pickle.dumps(pickle.loads(pickle.dumps(job)))
+    with pytest.raises(epochstore.ConditionFailedError, match="step 3 is newer than the job's position"):
+        write_element(pickle.loads(pickled_job), 4)
+    write_element(pickle.loads(pickled_job), 2)
+    assert run.open_checkpoint(2)["total"][:].tolist() == [0, 1, 2, 0, 0, 0]
+
+
+def test_run_that_is_pickled_during_an_attempt_has_an_unknown_base(run: epochstore.Run) -> None:
+    write_element(run, 1)
+    with run.begin_checkpoint(2) as checkpoint:
+        copied_run = pickle.loads(pickle.dumps(run))
+        checkpoint.abort()
+    with pytest.raises(epochstore.ConditionFailedError, match="was copied during an attempt"):
+        write_element(copied_run, 3)
 
 
 def test_reading_through_another_run_keeps_the_position(run: epochstore.Run) -> None:

@@ -170,6 +170,14 @@ impl Batch<'_> {
 
     /// Like [`Self::commit`]. Contiguous data is sent at once, but takes effect only after `predecessor` has succeeded.
     pub async fn commit_after(self, predecessor: Option<Predecessor>) -> Result<Epoch> {
+        for update in &self.updates {
+            let array = match update {
+                Update::ArrayWrite(write) => write.get_array(),
+                Update::HandleCheck(array, _) => array,
+                Update::Ready(_) => continue,
+            };
+            self.container.verify_not_run_array(array.get_name()).await?;
+        }
         let pool = self.container.get_pool();
         let gather_bytes: u64 = self.iter_array_writes().map(ArrayWrite::get_gather_bytes).sum();
         // The predecessor may need the same budget.

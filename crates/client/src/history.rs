@@ -12,7 +12,8 @@ use crate::delta::RESTORE_OBJECT;
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
 use crate::object::RESERVED_OBJECT_MIN;
 use crate::run_settings::{
-    ATTEMPTS_DKEY, KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, RUN_OBJECT, SETTINGS_DKEY, unlist_record,
+    ATTEMPTS_DKEY, IMPORTS_DKEY, KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, RUN_OBJECT, SETTINGS_DKEY,
+    unlist_record,
 };
 use crate::support::{reject_reply, run_requests, validate_name};
 use crate::values::build_put_operation;
@@ -91,6 +92,7 @@ impl Container {
         }
         // An attempt that begins after the settings were read fails their condition, so none is missed.
         updates.extend(build_record_puts(&object, epoch).await?);
+        updates.extend(build_import_puts(&object, epoch).await?);
         updates.extend(self.build_staging_deletions(epoch).await?);
         let key = self.open_rollback_object().build_key(ROLLBACK_DKEY, ROLLBACK_AKEY)?;
         updates.push(if is_dated {
@@ -107,10 +109,14 @@ impl Container {
     }
 
     /// Restores the named arrays as a snapshot has them, in one atomic write. An array that has since been deleted or
-    /// replaced gets its name back. Fails with [`Error::NotFound`] if the snapshot lacks one of them.
+    /// replaced gets its name back. Fails with [`Error::NotFound`] if the snapshot lacks one of them, and with
+    /// [`Error::InvalidArgument`] if one belongs to the checkpoints of a run.
     pub async fn roll_back_arrays(&self, snapshot: &str, names: &[impl AsRef<str>]) -> Result<Epoch> {
         let names = Vec::from_iter(names.iter().map(AsRef::as_ref).collect::<BTreeSet<_>>());
         names.iter().try_for_each(|name| validate_name("array", name))?;
+        for name in &names {
+            self.verify_not_run_array(name).await?;
+        }
         let epoch = self.get_snapshot(snapshot).await?.epoch;
         let old_entries = self.find_entries(&names, &ReadPosition::Epoch(epoch)).await?.value;
         let old_records = names.iter().zip(old_entries).map(|(name, entry)| {
@@ -167,6 +173,19 @@ async fn build_record_puts(object: &Object, epoch: Epoch) -> Result<Vec<WriteOpe
     for ((dkey, akey), stored) in keys.iter().zip(object.get_many(&keys, &ReadPosition::Latest).await?.value) {
         if let Some(record) = stored.and_then(|stored| unlist_record(&stored.value)) {
             puts.push(build_put_operation(object.build_key(dkey, akey)?, record.into()));
+        }
+    }
+    Ok(puts)
+}
+
+/// Returns the puts that keep the records of the imports that have changed since `epoch`.
+async fn build_import_puts(object: &Object, epoch: Epoch) -> Result<Vec<WriteOperation>> {
+    let range = KeyRange { limit: usize::MAX, ..KeyRange::default() };
+    let akeys = object.list_akeys(IMPORTS_DKEY, &range, &ReadPosition::Latest).await?.keys;
+    let (keys, mut puts) = (Vec::from_iter(akeys.iter().map(|akey| (IMPORTS_DKEY, akey))), Vec::new());
+    for ((dkey, akey), stored) in keys.iter().zip(object.get_many(&keys, &ReadPosition::Latest).await?.value) {
+        if let Some(stored) = stored.filter(|stored| stored.epoch > epoch) {
+            puts.push(build_put_operation(object.build_key(dkey, akey)?, stored.value));
         }
     }
     Ok(puts)

@@ -88,6 +88,7 @@ impl Container {
     /// This call and the commit fail with [`Error::AlreadyExists`] if the name has another definition.
     pub async fn begin_replacement(&self, name: &str) -> Result<ArrayReplacement> {
         validate_name("array", name)?;
+        self.verify_not_run_array(name).await?;
         self.delete_abandoned_replacements(name).await?;
         let (definition, mut object) = (ArrayDefinition::new_byte_array(), self.draw_array_object()?);
         if let Some(current) = self.find_entry(name, &ReadPosition::Latest).await?.value {

@@ -3,6 +3,8 @@
 use epochstore_protocol::{CheckpointId, ObjectId, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use crate::{Container, Error, ReadPosition, Result};
+
 /// The object that holds a run's records: the highest id that applications may use.
 pub const RUN_OBJECT: ObjectId = ObjectId((1 << 127) - 1);
 /// The dkey of the settings.
@@ -15,6 +17,42 @@ pub const LAST_BEGIN_AKEY: &[u8] = b"last_begin";
 pub const LAST_RECORD_AKEY: &[u8] = b"last_record";
 /// The dkey of the records of attempts. Each is a format version, a [`CheckpointId`] and an [`AttemptStatus`].
 pub const ATTEMPTS_DKEY: &str = "attempts";
+
+/// The dkey of the last attempt of each imported archive. A rollback keeps it, as it keeps the checkpoints.
+pub const IMPORTS_DKEY: &[u8] = b"imports";
+
+/// The prefix of the arrays that incremental variables keep across attempts.
+pub const INCREMENTAL_PREFIX: &str = "incremental/";
+
+/// The prefix of the arrays of disk formats 1 and 2, each of which is a variable of one attempt.
+pub const ATTEMPT_PREFIX: &str = "attempt/";
+
+/// Returns whether the array `name` belongs to an attempt or an incremental variable.
+pub fn is_run_array(name: &[u8]) -> bool {
+    match name.strip_prefix(ATTEMPT_PREFIX.as_bytes()).and_then(|rest| rest.split_first_chunk::<16>()) {
+        Some((serial, [b'/', ..])) => serial.iter().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f')),
+        _ => name.starts_with(INCREMENTAL_PREFIX.as_bytes()),
+    }
+}
+
+impl Container {
+    /// Refuses to change an array of a run's checkpoints, unless this handle has a fence token, as an attempt's does.
+    /// No commit would notice such a change.
+    pub(crate) async fn verify_not_run_array(&self, name: &str) -> Result<()> {
+        if self.get_fence_token().is_some() || !is_run_array(name.as_bytes()) {
+            return Ok(());
+        }
+        let object = self.open_object(RUN_OBJECT)?;
+        match Box::pin(object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest)).await?.value {
+            None => Ok(()),
+            Some(_) => Err(Error::InvalidArgument(format!(
+                "array {name:?} belongs to the checkpoints of run {:?}, and only an attempt may change it; to return to \
+                 older values, begin a checkpoint with an older base",
+                self.get_name()
+            ))),
+        }
+    }
+}
 
 /// How far an attempt has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

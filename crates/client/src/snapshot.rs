@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochstore_protocol::timeouts::PIN_RENEWAL_INTERVAL;
 use epochstore_protocol::{
-    CheckpointChange, CheckpointId, Epoch, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, RunMarker,
-    Snapshot, draw_random_id,
+    CheckpointChange, CheckpointId, Epoch, GroupRequest, LeaseKey, LeasePurpose, PoolReply, PoolRequest, RequestToken,
+    RunMarker, Snapshot, draw_random_id,
 };
 use futures::TryFutureExt;
 use futures::future::try_join;
@@ -34,31 +34,40 @@ impl Container {
     /// deleted. With a `lifetime` the new snapshot expires.
     pub async fn copy_snapshot(&self, source: &Snapshot, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
         validate_name("snapshot", name)?;
-        self.record_snapshot(draw_random_id()?, name, source.epoch, lifetime).await
+        let (token, container, epoch) = (draw_random_id()?, self.get_id(), source.epoch);
+        self.request_snapshot(PoolRequest::RecordSnapshot { token, container, name: name.into(), epoch, lifetime })
+            .await
     }
 
     /// Creates the snapshot that a commit of checkpoint `id` verifies, at or above the highest epoch that this client has
     /// seen. The caller must then commit in every group. That closes the epoch, and is not part of the snapshot.
     pub async fn create_candidate(&self, id: CheckpointId) -> Result<Snapshot> {
-        let (pool, session, container) = (self.get_pool(), self.get_session(), self.get_id());
-        loop {
-            let (cold_start_branch, minimum_epoch) = (session.get_cold_start_branch(), session.get_seen_epoch());
-            let request = PoolRequest::CreateCandidate { token: draw_random_id()?, container, id, minimum_epoch };
-            let candidate = self.request_snapshot(request).await?;
-            session.observe_epoch(candidate.epoch);
-            if candidate.epoch <= minimum_epoch || session.get_cold_start_branch() == cold_start_branch {
-                return Ok(candidate);
-            }
-            // It has the horizon, which can be an epoch at which the whole pool was stopped. Groups refuse those.
-            self.delete_snapshot(&candidate.name).await?;
-            session.observe_epoch(pool.find_highest_epoch(&pool.list_groups(), GroupRequest::GetLastEpoch).await?);
-        }
+        let (session, container) = (self.get_session(), self.get_id());
+        let build_request = |token, epoch| PoolRequest::RecordCandidate { token, container, id, epoch };
+        let candidate = match self.request_snapshot(build_request(draw_random_id()?, session.get_seen_epoch())).await {
+            // The horizon is no substitute: it can be a time at which the whole pool was stopped, which groups refuse.
+            Err(Error::EpochReclaimed { .. }) => Box::pin(self.record_closed_epoch(build_request)).await?,
+            result => result?,
+        };
+        session.observe_epoch(candidate.epoch);
+        Ok(candidate)
     }
 
     /// Replaces `candidate` with the complete checkpoint `id`. Fails with [`Error::NotFound`] if it has been deleted.
     pub async fn promote_candidate(&self, candidate: &Snapshot, id: CheckpointId) -> Result<Snapshot> {
         let (token, container, epoch) = (draw_random_id()?, self.get_id(), candidate.epoch);
         self.request_snapshot(PoolRequest::PromoteCandidate { token, container, id, epoch }).await
+    }
+
+    /// Like [`Self::promote_candidate`], and pins the checkpoint if this call completes it.
+    pub async fn promote_pinned_candidate(&self, candidate: &Snapshot, id: CheckpointId) -> Result<Snapshot> {
+        let (token, container, epoch) = (draw_random_id()?, self.get_id(), candidate.epoch);
+        self.request_snapshot(PoolRequest::PromotePinnedCandidate { token, container, id, epoch }).await
+    }
+
+    /// Cancels the deletions by retention that were decided before `epoch`, an epoch of the run's settings.
+    pub async fn raise_retention_fence(&self, epoch: Epoch) -> Result<()> {
+        self.get_pool().update_service(PoolRequest::RaiseRetentionFence(self.get_id(), epoch)).await
     }
 
     /// Marks checkpoint `id` as complete or pinned, at the epoch of `source`. A repetition succeeds.
@@ -78,6 +87,18 @@ impl Container {
     /// credential suffices, and without `key` it can neither renew nor release the lease.
     pub async fn hold_lease(&self, key: LeaseKey, epoch: Epoch, lifetime: Duration) -> Result<Snapshot> {
         self.request_snapshot(PoolRequest::HoldLease { container: self.get_id(), key, epoch, lifetime }).await
+    }
+
+    /// Like [`Self::hold_lease`], for the checkpoint at `epoch`.
+    pub async fn hold_checkpoint_lease(
+        &self,
+        key: LeaseKey,
+        epoch: Epoch,
+        lifetime: Duration,
+        purpose: LeasePurpose,
+    ) -> Result<Snapshot> {
+        let container = self.get_id();
+        self.request_snapshot(PoolRequest::HoldCheckpointLease { container, key, epoch, lifetime, purpose }).await
     }
 
     /// Ends the lease of `key`, if it exists.
@@ -118,11 +139,27 @@ impl Container {
 
     async fn take_snapshot(&self, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
         validate_name("snapshot", name)?;
+        let container = self.get_id();
+        self.record_closed_epoch(|token, epoch| PoolRequest::RecordSnapshot {
+            token,
+            container,
+            name: name.into(),
+            epoch,
+            lifetime,
+        })
+        .await
+    }
+
+    /// Closes a new epoch under a provisional pin, and records it with the request for that pin's token.
+    async fn record_closed_epoch(
+        &self,
+        build_request: impl Fn(RequestToken, Epoch) -> PoolRequest,
+    ) -> Result<Snapshot> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let token = draw_random_id()?;
-            let attempt = self.close_epoch(token).and_then(|epoch| self.record_snapshot(token, name, epoch, lifetime));
+            let attempt = self.close_epoch(token).and_then(|epoch| self.request_snapshot(build_request(token, epoch)));
             let result = tokio::select! {
                 biased;
                 result = attempt => result,
@@ -165,18 +202,6 @@ impl Container {
             pool.find_highest_epoch(&groups, GroupRequest::Close(epoch)).await?;
         }
         Ok(epoch)
-    }
-
-    async fn record_snapshot(
-        &self,
-        token: RequestToken,
-        name: &str,
-        epoch: Epoch,
-        lifetime: Option<Duration>,
-    ) -> Result<Snapshot> {
-        let container = self.get_id();
-        self.request_snapshot(PoolRequest::RecordSnapshot { token, container, name: name.into(), epoch, lifetime })
-            .await
     }
 
     async fn request_snapshot(&self, request: PoolRequest) -> Result<Snapshot> {

@@ -25,7 +25,6 @@ use crate::incremental::{ArraySources, InheritedVariables};
 use crate::lifecycle::{FenceScope, Lifecycle};
 use crate::names::{ATTEMPTS_DKEY, AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
-use crate::retention::list_superseded;
 use crate::run::index_checkpoints;
 use crate::write::measure_attempt_age;
 use crate::{CheckpointWriter, Run};
@@ -129,10 +128,10 @@ impl Run {
             required_checkpoints.extend(bases.map_err(Error::mark_possibly_applied)?);
             ownership.history.lock().add_predecessors(&plan.open_serials);
         }
-        // A reader or a kill may have kept the last commit from deleting a checkpoint whose space this attempt needs.
-        if keep_count.is_some_and(|keep_count| !list_superseded(&snapshots, keep_count).is_empty()) {
+        if let Some(keep_count) = keep_count {
             required_checkpoints.extend(ownership.inherited_arrays.values());
-            self.apply_retention(&required_checkpoints).await.map_err(Error::mark_possibly_applied)?;
+            let retention = self.apply_initial_retention(attempt, (&snapshots, keep_count), &required_checkpoints);
+            retention.await.map_err(Error::mark_possibly_applied)?;
         }
         lifecycle.update_state(|state| state.record_ready(step, plan, !ownership.inherited_arrays.is_empty()));
         ownership.begin_end_milliseconds = measure_attempt_age(self.get_container(), serial);

@@ -296,7 +296,9 @@ impl Ownership {
                 false => Box::pin(remove_attempt(&object, self.attempt, ArrayRemoval::Never, status)).await,
             }
         };
-        let results = tokio::join!(remove_record, self.run.apply_retention(&[]));
+        let last_begin = self.run.get_lifecycle().read_state(|state| state.get_last_begin());
+        let begin_epoch = last_begin.map_or(Epoch(self.attempt.serial), |(_, epoch)| epoch);
+        let results = tokio::join!(remove_record, self.run.apply_retention(begin_epoch, &[]));
         results.0.and(results.1)
     }
 

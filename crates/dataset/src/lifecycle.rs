@@ -14,8 +14,7 @@ use std::sync::Arc;
 use epochstore_client::{Epoch, Error};
 use epochstore_protocol::CatalogVersion;
 
-use self::position::Position;
-pub(crate) use self::position::UnknownBase;
+pub(crate) use self::position::{Position, UnknownBase};
 pub(crate) use self::shared::{LifecycleGuard, SharedLifecycle};
 use crate::attempt::{CheckpointBase, JobIdentity};
 use crate::incremental::IncrementalAccess;
@@ -107,6 +106,15 @@ impl Lifecycle {
     pub(crate) fn record_open(&mut self, checkpoint: AttemptId) {
         self.position.record_open(checkpoint, self.commit_count);
         self.last_attempt = None;
+    }
+
+    /// Returns the position of a copy of this job in another process.
+    pub(crate) fn copy_position(&self) -> Position {
+        self.position.build_copy(self.attempts.values().any(|attempt| attempt.stage != Stage::Promoted))
+    }
+
+    pub(crate) fn set_position(&mut self, position: Position) {
+        self.position = position;
     }
 
     /// Returns false while another beginning is in progress.

@@ -1,6 +1,6 @@
 //! The names of a run's arrays and keys. All are part of the stored format.
 
-pub(crate) use epochstore_client::run_settings::ATTEMPTS_DKEY;
+pub(crate) use epochstore_client::run_settings::{ATTEMPT_PREFIX, ATTEMPTS_DKEY, INCREMENTAL_PREFIX, is_run_array};
 use epochstore_client::{Error, Result};
 use epochstore_protocol::CheckpointId;
 use serde::{Deserialize, Serialize};
@@ -9,20 +9,6 @@ use serde::{Deserialize, Serialize};
 const NAME_BYTES_MAX: usize = 512;
 /// Ranks register under this many dkeys, so that one group does not take a commit from every rank.
 pub(crate) const WRITER_DKEY_COUNT: u64 = 16;
-
-/// The prefix of the arrays that incremental variables keep across attempts.
-pub(crate) const INCREMENTAL_PREFIX: &str = "incremental/";
-
-/// The prefix of the arrays of disk formats 1 and 2, each of which is a variable of one attempt.
-pub(crate) const ATTEMPT_PREFIX: &str = "attempt/";
-
-/// Returns whether the array `name` belongs to an attempt or an incremental variable.
-pub(crate) fn is_run_array(name: &[u8]) -> bool {
-    match name.strip_prefix(ATTEMPT_PREFIX.as_bytes()).and_then(|rest| rest.split_first_chunk::<16>()) {
-        Some((serial, [b'/', ..])) => serial.iter().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f')),
-        _ => name.starts_with(INCREMENTAL_PREFIX.as_bytes()),
-    }
-}
 
 /// Identifies one attempt to write a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -68,14 +68,21 @@ impl ReaderHandle {
 
 impl Run {
     /// Opens a complete checkpoint. Fails with [`Error::NotFound`] if there is none that `selector` chooses.
+    ///
+    /// It also succeeds if the pool service has no room for its lease; see [`CheckpointReader::get_lease_warning`].
     pub async fn open_checkpoint(&self, selector: CheckpointSelector) -> Result<CheckpointReader> {
         self.check_background_commits()?;
         let mut retry_count = 0;
         loop {
             let (attempt, snapshot) = self.find_checkpoint(selector).await?;
             let reader = CheckpointReader::new(self.get_container(), attempt, snapshot);
-            match tokio::try_join!(reader.clone().protect(), reader.load_head()).map(|(reader, _)| reader) {
-                Err(Error::EpochReclaimed { .. }) if retry_count < OPEN_RETRY_COUNT_MAX => retry_count += 1,
+            let lease = Lease::acquire_for_open(self.get_container(), attempt.into(), reader.get_epoch());
+            // A cancelled request would leave its lease to expire.
+            let (lease, head) = tokio::join!(lease, reader.load_head());
+            match lease.and_then(|lease| head.and(Ok(reader.clone().with_lease(lease)))) {
+                Err(Error::EpochReclaimed { .. } | Error::NotFound(_)) if retry_count < OPEN_RETRY_COUNT_MAX => {
+                    retry_count += 1
+                }
                 result => {
                     return result.inspect(|_| self.get_lifecycle().update_state(|state| state.record_open(attempt)));
                 }
@@ -111,20 +118,28 @@ impl CheckpointReader {
         })
     }
 
-    /// Returns a reader that keeps the checkpoint from retention by itself.
+    /// Returns a reader that keeps the checkpoint from retention by itself. Fails with [`Error::NoSpace`] if the pool
+    /// service has no room for its lease.
     pub async fn protect(self) -> Result<Self> {
-        self.acquire_lease(LeaseKey::draw_key()?).await
+        let lease = Lease::acquire(&self.container, vec![(LeaseKey::draw_key()?, self.get_epoch())]).await?;
+        Ok(self.with_lease(lease))
     }
 
-    /// Like [`Self::protect`], but the one lease also keeps all older checkpoints from retention. Those do not stay
-    /// readable after [`Run::delete_checkpoint`].
-    pub async fn protect_range(self) -> Result<Self> {
-        self.acquire_lease(LeaseKey::draw_range_key()?).await
+    /// Like [`Self::protect`], but two leases protect all checkpoints from the one at `first_epoch` up to this one.
+    pub async fn protect_range(self, first_epoch: Epoch) -> Result<Self> {
+        let snapshots = LeaseKey::draw_range_keys()?.into_iter().zip([first_epoch, self.get_epoch()]);
+        let lease = Lease::acquire(&self.container, snapshots.collect()).await?;
+        Ok(self.with_lease(lease))
     }
 
-    async fn acquire_lease(self, key: LeaseKey) -> Result<Self> {
-        let lease = Lease::acquire(&self.container, &self.snapshot, key).await?;
-        Ok(Self { lease: Some(Arc::new(lease)), ..self })
+    /// Returns the message for the user if the open has got no lease. The reader then asks again every minute.
+    pub fn get_lease_warning(&self) -> Option<String> {
+        let (refusal, step, run) = (self.lease.as_ref()?.refusal.as_ref()?, self.get_step(), self.container.get_name());
+        Some(format!("step {step} of run {run:?} is open without a lease, so retention can delete it: {refusal}"))
+    }
+
+    fn with_lease(self, lease: Lease) -> Self {
+        Self { lease: Some(Arc::new(lease)), ..self }
     }
 
     /// Waits until the earlier non-blocking gets of this reader and its clones have released their buffers, and returns

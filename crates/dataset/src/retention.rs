@@ -1,12 +1,16 @@
 //! Which checkpoints a run keeps. Pins and readers hold snapshots of their own, so no race with retention loses data.
+//!
+//! A deletion can reach the pool service arbitrarily late. So it carries the epoch of the setting or the beginning that it
+//! follows, and whatever decides to keep more raises the container's retention fence to its own, higher epoch. All these
+//! epochs are of one dkey.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::num::NonZeroU32;
 
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
-use epochstore_client::{Error, ReadPosition, Result, Snapshot};
-use epochstore_protocol::{CheckpointChange, RunMarker};
+use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
+use epochstore_protocol::{CheckpointChange, LeasedEpochs, RunMarker};
 
 use crate::incremental::discard_arrays;
 use crate::incremental::history::list_owned_arrays;
@@ -23,8 +27,9 @@ impl Run {
     pub async fn set_retention(&self, keep_count: Option<NonZeroU32>) -> Result<()> {
         self.check_background_commits()?;
         let object = open_run_object(self.get_container());
-        object.put(SETTINGS_DKEY, KEEP_COUNT_AKEY, encode_record(&keep_count)).await?;
-        self.apply_retention(&[]).await.map_err(Error::mark_possibly_applied)
+        let epoch = object.put(SETTINGS_DKEY, KEEP_COUNT_AKEY, encode_record(&keep_count)).await?;
+        self.get_container().raise_retention_fence(epoch).await.map_err(Error::mark_possibly_applied)?;
+        self.apply_retention(epoch, &[]).await.map_err(Error::mark_possibly_applied)
     }
 
     /// Returns the setting of [`Self::set_retention`].
@@ -34,9 +39,15 @@ impl Run {
     }
 
     pub(crate) async fn load_keep_count(&self) -> Result<Option<NonZeroU32>> {
+        Ok(self.load_setting().await?.map(|(keep_count, _)| keep_count))
+    }
+
+    /// Returns the count of checkpoints to keep, and the epoch at which it was stored.
+    async fn load_setting(&self) -> Result<Option<(NonZeroU32, Epoch)>> {
         let object = open_run_object(self.get_container());
         let stored = object.get(SETTINGS_DKEY, KEEP_COUNT_AKEY, &ReadPosition::Latest).await?.value;
-        stored.map_or(Ok(None), |stored| decode_record(&stored.value))
+        let Some(stored) = stored else { return Ok(None) };
+        Ok(decode_record::<Option<NonZeroU32>>(&stored.value)?.zip(Some(stored.epoch)))
     }
 
     /// Exempts a checkpoint from retention, or ends the exemption.
@@ -74,17 +85,36 @@ impl Run {
         self.remove_checkpoint(attempt, CheckpointChange::Delete).await
     }
 
-    /// Deletes the superseded checkpoints that are not among `exempt_checkpoints`.
-    pub(crate) async fn apply_retention(&self, exempt_checkpoints: &[AttemptId]) -> Result<()> {
-        let Some(keep_count) = self.load_keep_count().await? else { return Ok(()) };
-        let superseded = list_superseded(&self.get_container().list_snapshots().await?, keep_count);
-        for attempt in superseded.into_iter().filter(|attempt| !exempt_checkpoints.contains(attempt)) {
-            // A call that has changed the setting applies the new one.
-            if self.load_keep_count().await? != Some(keep_count) {
-                break;
+    /// Deletes the superseded checkpoints that are not among `exempt_checkpoints`. `caller_epoch` is that of the caller's
+    /// last beginning or setting, which precedes the call.
+    pub(crate) async fn apply_retention(&self, caller_epoch: Epoch, exempt_checkpoints: &[AttemptId]) -> Result<()> {
+        let Some((keep_count, setting_epoch)) = self.load_setting().await? else { return Ok(()) };
+        let snapshots = self.get_container().list_snapshots().await?;
+        let (leases, decision_epoch) = (LeasedEpochs::from_snapshots(&snapshots), caller_epoch.max(setting_epoch));
+        for (attempt, epoch) in list_superseded(&snapshots, keep_count) {
+            if !leases.contains_epoch(epoch) && !exempt_checkpoints.contains(&attempt) {
+                let deletion = CheckpointChange::ApplyRetention { keep_count: keep_count.get(), decision_epoch };
+                self.remove_checkpoint(attempt, deletion).await?;
             }
-            self.remove_checkpoint(attempt, CheckpointChange::DeleteIfSuperseded { keep_count: keep_count.get() })
-                .await?;
+        }
+        Ok(())
+    }
+
+    /// The retention of the beginning of `attempt`, which has found `snapshots` and keeps `required_checkpoints`.
+    pub(crate) async fn apply_initial_retention(
+        &self,
+        attempt: AttemptId,
+        (snapshots, keep_count): (&[Snapshot], NonZeroU32),
+        required_checkpoints: &[AttemptId],
+    ) -> Result<()> {
+        let (superseded, leases) = (list_superseded(snapshots, keep_count), LeasedEpochs::from_snapshots(snapshots));
+        let has_required = superseded.iter().any(|(checkpoint, _)| required_checkpoints.contains(checkpoint));
+        if has_required {
+            self.get_container().raise_retention_fence(Epoch(attempt.serial)).await?;
+        }
+        // A reader or a kill may have kept the last commit from deleting a checkpoint whose space this attempt needs.
+        if has_required || superseded.iter().any(|(_, epoch)| !leases.contains_epoch(*epoch)) {
+            self.apply_retention(Epoch(attempt.serial), required_checkpoints).await?;
         }
         Ok(())
     }
@@ -104,18 +134,17 @@ impl Run {
     }
 }
 
-/// Returns the checkpoints among `snapshots` that retention deletes. Only complete checkpoints supersede others.
-pub(crate) fn list_superseded(snapshots: &[Snapshot], keep_count: NonZeroU32) -> Vec<AttemptId> {
-    let leased_epochs = Vec::from_iter(snapshots.iter().filter_map(Snapshot::get_leased_epochs));
-    let has_reader = |checkpoint: &Snapshot| leased_epochs.iter().any(|epochs| epochs.contains(&checkpoint.epoch));
+/// Returns the checkpoints that retention deletes once they have no reader, with their epochs. Only complete checkpoints
+/// supersede others.
+fn list_superseded(snapshots: &[Snapshot], keep_count: NonZeroU32) -> Vec<(AttemptId, Epoch)> {
     // The highest `keep_count` steps of the newer checkpoints.
     let (mut highest_steps, mut superseded) = (BinaryHeap::new(), Vec::new());
     for (attempt, snapshot) in index_checkpoints(snapshots).into_iter().rev() {
         highest_steps.push(Reverse(attempt.step));
         let is_superseded =
             highest_steps.len() > keep_count.get() as usize && highest_steps.pop() == Some(Reverse(attempt.step));
-        if is_superseded && !is_pin(&snapshot) && !has_reader(&snapshot) {
-            superseded.push(attempt);
+        if is_superseded && !is_pin(&snapshot) {
+            superseded.push((attempt, snapshot.epoch));
         }
     }
     superseded

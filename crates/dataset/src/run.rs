@@ -14,7 +14,7 @@ use crate::attempt_record::{AttemptStatus, load_attempt_records, load_begin_time
 use crate::background::{CommitWaiter, JobId};
 use crate::lifecycle::SharedLifecycle;
 use crate::names::AttemptId;
-use crate::record::open_run_object;
+use crate::record::{decode_record, encode_record, open_run_object};
 
 /// Upper bound of the checkpoints whose size a listing reads at once.
 const SIZE_LOOKUP_COUNT_MAX: usize = 64;
@@ -116,6 +116,20 @@ impl Run {
     pub async fn wait_for_commits(&self) -> Result<()> {
         self.get_lifecycle().wait_for_commits().await;
         self.check_background_commits()
+    }
+
+    /// Returns the job's position, for [`Self::import_position`] in another process.
+    #[doc(hidden)]
+    pub fn export_position(&self) -> Vec<u8> {
+        encode_record(&self.get_lifecycle().read_state(|state| state.copy_position()))
+    }
+
+    /// Gives a new job the position of the one that it is a copy of.
+    #[doc(hidden)]
+    pub fn import_position(&self, position: &[u8]) -> Result<()> {
+        let position = decode_record(position)?;
+        self.get_lifecycle().update_state(|state| state.set_position(position));
+        Ok(())
     }
 
     /// Returns the container.

@@ -260,7 +260,7 @@ pub enum PoolRequest {
     },
     /// Answered by `Credentials`.
     ListCredentials,
-    /// Records the candidate of a commit, which does not expire. Its epoch need not be closed yet. Answered by `Snapshot`.
+    /// `RecordCandidate` in logs up to disk format 6.
     CreateCandidate {
         /// The retry token.
         token: RequestToken,
@@ -339,6 +339,44 @@ pub enum PoolRequest {
     EndMaintenance(Vec<ServerId>),
     /// Gives a container a name that is not longer. Answered by `Done`, also if it has that name already.
     RenameContainer(ContainerId, String),
+    /// Records the candidate of a commit, which does not expire. Answered by `Snapshot`, with the earlier candidate if
+    /// there is one, or by `EpochReclaimed` if the horizon has passed `epoch`.
+    RecordCandidate {
+        /// The retry token, and the name of the provisional pin if there is one.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// The checkpoint.
+        id: CheckpointId,
+        /// An epoch that a group has issued or closed. The other groups need not have closed it yet.
+        epoch: Epoch,
+    },
+    /// Like `PromoteCandidate`. The entry that completes the checkpoint also pins it, and a repetition does not.
+    PromotePinnedCandidate {
+        /// The retry token.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// The checkpoint.
+        id: CheckpointId,
+        /// The candidate's epoch, which is now closed in every group.
+        epoch: Epoch,
+    },
+    /// Like `HoldLease`, with the rules of `purpose`.
+    HoldCheckpointLease {
+        /// The container.
+        container: ContainerId,
+        /// The lease.
+        key: LeaseKey,
+        /// The checkpoint's epoch.
+        epoch: Epoch,
+        /// The remaining lifetime.
+        lifetime: Duration,
+        /// What the holder does.
+        purpose: LeasePurpose,
+    },
+    /// Makes the pool service skip each `CheckpointChange::ApplyRetention` with a lower `decision_epoch`. Answered by `Done`.
+    RaiseRetentionFence(ContainerId, Epoch),
 }
 
 /// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.
@@ -348,15 +386,33 @@ pub enum CheckpointChange {
     Pin,
     /// Removes its pin, if it has one.
     Unpin,
-    /// Deletes it, or fails with `InvalidArgument` if it is pinned.
-    Delete,
-    /// Deletes it, unless it is pinned or has a reader.
+    /// `Delete` in logs up to disk format 6, which ignores range leases.
+    LegacyDelete,
+    /// Only in logs up to disk format 6. Deletes it, unless it is pinned or has a reader.
     DeleteIfUnused,
-    /// Like `DeleteIfUnused`, but only if enough newer checkpoints have at least its step.
+    /// `ApplyRetention` in logs up to disk format 6, which ignores the retention fence.
     DeleteIfSuperseded {
-        /// The least count of those checkpoints.
+        /// The least count of newer checkpoints with at least its step.
         keep_count: u32,
     },
+    /// Deletes it, or fails with `InvalidArgument` if it is pinned. Its epoch stays readable while a lease covers it.
+    Delete,
+    /// Deletes it if it has no pin and no reader, is superseded, and the retention fence has not passed `decision_epoch`.
+    ApplyRetention {
+        /// The least count of newer checkpoints with at least its step.
+        keep_count: u32,
+        /// The epoch of the setting that has `keep_count`, or of the sender's last beginning if that is higher.
+        decision_epoch: Epoch,
+    },
+}
+
+/// Why a process holds the lease of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeasePurpose {
+    /// It opens this checkpoint. A new lease fails with `NotFound` if the checkpoint has been deleted.
+    Open(CheckpointId),
+    /// It exports or copies the checkpoint. The lease may use a reserve that readers cannot fill.
+    Transfer,
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.

@@ -62,6 +62,14 @@ impl NativeContainer {
         encode(&self.get_container().export_handle())
     }
 
+    fn export_position(&self) -> Vec<u8> {
+        self.0.export_position()
+    }
+
+    fn import_position(&self, py: Python<'_>, position: &[u8]) -> PyResult<()> {
+        block_on(py, async || self.0.import_position(position))
+    }
+
     fn get_compression(&self) -> &'static str {
         self.get_container().get_options().compression.get_name()
     }

@@ -1,5 +1,6 @@
 //! Complete checkpoints and their variables.
 
+use epochstore_client::Epoch;
 use epochstore_dataset::{CheckpointReader, VariableReader};
 use pyo3::prelude::*;
 
@@ -46,8 +47,12 @@ impl NativeReader {
         block_on(py, async || CheckpointReader::clone(&self.0).protect().await).map(Self::new)
     }
 
-    fn protect_range(&self, py: Python<'_>) -> PyResult<Self> {
-        block_on(py, async || CheckpointReader::clone(&self.0).protect_range().await).map(Self::new)
+    fn get_lease_warning(&self) -> Option<String> {
+        self.0.get_lease_warning()
+    }
+
+    fn protect_range(&self, py: Python<'_>, first_epoch: u64) -> PyResult<Self> {
+        block_on(py, async || CheckpointReader::clone(&self.0).protect_range(Epoch(first_epoch)).await).map(Self::new)
     }
 
     fn start_close(&self, py: Python<'_>) -> PyResult<NativeTask> {

@@ -142,17 +142,21 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::RecordSnapshot { container, lifetime: Some(lifetime), .. }
         | PoolRequest::RenewSnapshot { container, lifetime, .. }
         | PoolRequest::HoldLease { container, lifetime, .. }
+        | PoolRequest::HoldCheckpointLease { container, lifetime, .. }
             if is_short(lifetime) =>
         {
             ("holding an expiring snapshot", Right::Read(container))
         }
         PoolRequest::RecordSnapshot { container, .. }
         | PoolRequest::RenewSnapshot { container, .. }
+        | PoolRequest::HoldCheckpointLease { container, .. }
         | PoolRequest::HoldLease { container, .. } => {
             ("a snapshot that is permanent or lasts over 7 days", Right::Write(container))
         }
         PoolRequest::RecordRunMarker { container, .. }
         | PoolRequest::CreateCandidate { container, .. }
+        | PoolRequest::RecordCandidate { container, .. }
+        | PoolRequest::PromotePinnedCandidate { container, .. }
         | PoolRequest::PromoteCandidate { container, .. } => ("recording a checkpoint or pin", Right::Write(container)),
         // The pool service compares a read-only credential with the snapshot's owner.
         PoolRequest::DeleteSnapshot { container, .. } | PoolRequest::ReleaseLease { container, .. } => {
@@ -163,6 +167,7 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::ChangeCheckpoint { container, .. } => {
             ("pinning or deleting a checkpoint", Right::Write(container))
         }
+        PoolRequest::RaiseRetentionFence(container, _) => ("changing the retention", Right::Write(container)),
         PoolRequest::SetQuota { .. } => ("setting a quota", Right::Administer),
         PoolRequest::SetCompression { .. } => ("setting the compression", Right::Administer),
         PoolRequest::ReportUsage(_) => ("reporting the usage of a quota", Right::Serve),

@@ -104,6 +104,7 @@ fn describe_kind(kind: SnapshotKind) -> &'static str {
         SnapshotKind::Run(RunMarker::Candidate, _) => "commit candidate",
         SnapshotKind::Run(RunMarker::Checkpoint, _) => "checkpoint",
         SnapshotKind::Run(RunMarker::Pin, _) => "checkpoint pin",
+        SnapshotKind::Run(RunMarker::Deleted, _) => "deleted checkpoint with readers",
     }
 }
 

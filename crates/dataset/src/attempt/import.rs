@@ -14,9 +14,9 @@
 use std::time::Duration;
 
 use epochstore_archive::ArchiveId;
-use epochstore_client::run_settings::{LAST_BEGIN_AKEY, LAST_RECORD_AKEY, SETTINGS_DKEY};
+use epochstore_client::run_settings::{IMPORTS_DKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Container, Epoch, Error, KeyRange, Object, ReadPosition, Result, Snapshot, Versioned};
-use epochstore_protocol::{CatalogVersion, CheckpointChange, MapVersion, RunMarker, SnapshotKind};
+use epochstore_protocol::{CatalogVersion, MapVersion, RunMarker, SnapshotKind};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +33,6 @@ use crate::record::{decode_record, encode_record, list_array_names, open_run_obj
 use crate::write::WriterTable;
 use crate::{CheckpointReader, Run};
 
-/// Holds an [`ImportRecord`] under each archive's id, in the run's object.
-const IMPORTS_DKEY: &[u8] = b"imports";
 /// The completion records of the files are spread over this many dkeys of the attempt's object.
 const COMPLETION_DKEY_COUNT: u32 = 8;
 /// Upper bound of the beginnings of other processes that one join can lose to.
@@ -74,7 +72,7 @@ impl RestoreGuard {
     }
 }
 
-/// The last attempt of an archive. It outlives the attempt, so that a late part finds the checkpoint.
+/// The last attempt of an archive, under the archive's id in [`IMPORTS_DKEY`]. It outlives the attempt, so that a late part finds the checkpoint.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct ImportRecord {
     attempt: AttemptId,
@@ -305,7 +303,7 @@ impl ImportAttempt {
         // It closes the candidate's epoch. It is atomic, so a later part's candidate has all data or no completion record.
         object.punch_all().await?;
         let has_all_files = match self.list_unrecorded_files(&ReadPosition::Epoch(candidate.epoch)).await {
-            // The candidate has an epoch at which the whole pool was stopped. Every repetition would find it again.
+            // Groups refuse an epoch that a restore or an accepted loss has discarded. Every repetition would find it.
             Err(Error::EpochReclaimed { .. }) => false,
             result => result?.is_empty(),
         };
@@ -330,7 +328,10 @@ impl ImportAttempt {
         if !self.is_open().await? {
             return Err(self.report_end());
         }
-        container.promote_candidate(&candidate, attempt.into()).await.map(drop)
+        match self.request.is_pinned {
+            true => container.promote_pinned_candidate(&candidate, attempt.into()).await.map(drop),
+            false => container.promote_candidate(&candidate, attempt.into()).await.map(drop),
+        }
     }
 
     async fn finish_commit(&self) -> Result<()> {
@@ -342,9 +343,6 @@ impl ImportAttempt {
         let Some(record) = record.filter(|record| record.value.attempt == attempt && !record.value.is_finished) else {
             return remove_candidate().await;
         };
-        if self.request.is_pinned {
-            container.change_checkpoint(attempt.into(), CheckpointChange::Pin).await?;
-        }
         let fenced_object = open_run_object(&self.open_container(attempt.serial + 1));
         match remove_attempt(&fenced_object, attempt, ArrayRemoval::Never, None).await {
             // The job that has taken over removes it.
@@ -353,7 +351,10 @@ impl ImportAttempt {
         }
         // The attempt is no longer open, so no part promotes a later candidate, which could recreate a deleted checkpoint.
         remove_candidate().await?;
-        self.run.apply_retention(&[]).await?;
+        // A restore stores the setting after its last import, and keeps all of its checkpoints.
+        if self.request.guard.is_none() {
+            self.run.apply_retention(Epoch(attempt.serial), &[]).await?;
+        }
         let finished = encode_record(&ImportRecord { is_finished: true, ..record.value });
         match object.put_if(IMPORTS_DKEY, akey, Some(record.epoch), finished).await {
             Ok(_) | Err(Error::ConditionFailed(_) | Error::NoSpace(_)) => Ok(()),

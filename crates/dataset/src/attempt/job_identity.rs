@@ -7,7 +7,9 @@ use epochstore_protocol::draw_random_id;
 use crate::Run;
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::lifecycle::Lifecycle;
+use crate::names::AttemptId;
 use crate::record::open_run_object;
+use crate::run::index_checkpoints;
 
 /// Follows the id in the stored identity of an import.
 const IMPORT_SUFFIX: &[u8] = b"import";
@@ -111,9 +113,7 @@ impl Run {
 /// Returns the epoch of the last beginning, unless its job may still be running.
 pub(super) async fn verify_no_running_job(object: &Object) -> Result<Option<Epoch>> {
     let Some((identity, epoch)) = load_last_begin(object).await? else { return Ok(None) };
-    let records = load_attempt_records(object).await?;
-    let is_open = |status| matches!(status, AttemptStatus::Open | AttemptStatus::OpenOverlapping);
-    if identity.is_import && !records.iter().any(|record| is_open(record.status)) {
+    if identity.is_import && !has_unfinished_attempt(object, epoch).await? {
         return Ok(Some(epoch));
     }
     Err(Error::ConditionFailed(format!(
@@ -122,6 +122,19 @@ pub(super) async fn verify_no_running_job(object: &Object) -> Result<Option<Epoc
         object.get_container().get_name(),
         if identity.is_import { "an unfinished import" } else { "another job" }
     )))
+}
+
+async fn has_unfinished_attempt(object: &Object, last_begin_epoch: Epoch) -> Result<bool> {
+    let mut records = load_attempt_records(object).await?;
+    records.retain(|record| matches!(record.status, AttemptStatus::Open | AttemptStatus::OpenOverlapping));
+    if records.is_empty() {
+        return Ok(false);
+    }
+    // A rollback to a checkpoint's snapshot restores the open record of its attempt.
+    let checkpoints = index_checkpoints(&object.get_container().list_snapshots().await?);
+    let is_unfinished =
+        |attempt: AttemptId| attempt.serial == last_begin_epoch.0 || !checkpoints.contains_key(&attempt);
+    Ok(records.iter().any(|record| is_unfinished(record.attempt)))
 }
 
 pub(super) async fn load_last_begin(object: &Object) -> Result<Option<(JobIdentity, Epoch)>> {

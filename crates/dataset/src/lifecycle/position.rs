@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::names::AttemptId;
 
-#[derive(Default)]
-pub(super) struct Position {
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Position {
     location: Location,
     /// Of the job's checkpoints, the one that began last.
     last_committed: Option<AttemptId>,
@@ -17,7 +19,7 @@ pub(super) struct Position {
     opened: BTreeMap<AttemptId, u64>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 enum Location {
     /// The job has neither opened a checkpoint nor begun an attempt.
     #[default]
@@ -28,6 +30,8 @@ enum Location {
     Assumed(AttemptId),
     /// Opened, committed or named.
     Explicit(AttemptId),
+    /// That of the job from which this one was copied, after an attempt whose outcome the copy does not learn.
+    Undecided,
 }
 
 /// Why the position is not an attempt's base.
@@ -37,9 +41,20 @@ pub(crate) enum UnknownBase {
     Missing { position_step: i64 },
     StepNotHigher { position_step: i64 },
     Superseded { newer_step: i64 },
+    CopiedDuringAttempt,
 }
 
 impl Position {
+    /// Returns the position of a copy of the job, which has started no commit.
+    pub(super) fn build_copy(&self, has_open_attempt: bool) -> Self {
+        if has_open_attempt {
+            return Self { location: Location::Undecided, ..Self::default() };
+        }
+        // Two suffice for an unknown base, and bound the size.
+        let opened = self.opened.keys().take(1).chain(self.opened.keys().next_back());
+        Self { opened: opened.map(|checkpoint| (*checkpoint, 0)).collect(), ..*self }
+    }
+
     pub(super) fn record_open(&mut self, checkpoint: AttemptId, commit_count: u64) {
         self.opened.insert(checkpoint, commit_count);
         self.location = Location::Explicit(checkpoint);
@@ -64,8 +79,10 @@ impl Position {
         step: i64,
         checkpoints: &[AttemptId],
     ) -> Result<Option<AttemptId>, UnknownBase> {
-        if let Location::Initial = self.location {
-            self.location = checkpoints.last().copied().map_or(Location::Start, Location::Assumed);
+        match self.location {
+            Location::Initial => self.location = checkpoints.last().copied().map_or(Location::Start, Location::Assumed),
+            Location::Undecided => return Err(UnknownBase::CopiedDuringAttempt),
+            _ => {}
         }
         let mut opened_steps = self.opened.keys().map(|checkpoint| checkpoint.step);
         if let (Some(first), Some(last)) = (opened_steps.next(), opened_steps.next_back()) {
@@ -93,7 +110,7 @@ impl Position {
 
     fn get_checkpoint(&self) -> Option<AttemptId> {
         match self.location {
-            Location::Initial | Location::Start => None,
+            Location::Initial | Location::Start | Location::Undecided => None,
             Location::Assumed(checkpoint) | Location::Explicit(checkpoint) => Some(checkpoint),
         }
     }
@@ -112,6 +129,7 @@ impl fmt::Display for UnknownBase {
                 write!(formatter, "the attempt does not follow the job's position, step {position_step}")
             }
             Self::Superseded { newer_step } => write!(formatter, "step {newer_step} is newer than the job's position"),
+            Self::CopiedDuringAttempt => formatter.write_str("the run was copied during an attempt, by pickle or fork"),
         }
     }
 }

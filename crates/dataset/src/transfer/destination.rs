@@ -25,6 +25,7 @@ pub(super) struct Destination {
     /// The attempt's object.
     object: Object,
     run_object: Object,
+    serial: u64,
     values_dkey: String,
     has_manifest: bool,
     arrays: Vec<Array>,
@@ -53,7 +54,7 @@ impl Destination {
         let concurrent_count = if has_manifest { CONCURRENT_CREATION_COUNT } else { 1 };
         let arrays = stream::iter(creations).buffered(concurrent_count).try_collect().await?;
         let (run_object, values_dkey) = (open_run_object(&container), attempt.format_values_dkey());
-        Ok(Self { object, run_object, values_dkey, has_manifest, arrays, restored_ids })
+        Ok(Self { object, run_object, serial: attempt.serial, values_dkey, has_manifest, arrays, restored_ids })
     }
 
     pub(super) async fn store_record(&self, record: Record) -> Result<()> {
@@ -111,13 +112,21 @@ impl Destination {
         batch.commit().await.map(drop)
     }
 
+    /// Returns the serial number that an ancestor of the source has in this run.
+    fn convert_serial(&self, serial: u64) -> u64 {
+        match &self.restored_ids {
+            Some(ids) => ids.convert_serial(serial),
+            // Another pool's time can be ahead, and its checkpoint would then outrank the later ones of this run.
+            None if serial >= self.serial => 0,
+            None => serial,
+        }
+    }
+
     async fn store_values(&self, values: AttemptValues) -> Result<()> {
         for values in values {
             let mut batch = self.run_object.get_container().begin_batch();
-            for (akey, mut value) in values {
-                if let Some(ids) = &self.restored_ids {
-                    value = renumber_ancestors(&akey, value, |serial| ids.convert_serial(serial))?;
-                }
+            for (akey, value) in values {
+                let value = renumber_ancestors(&akey, value, |serial| self.convert_serial(serial))?;
                 batch.put_value(&self.run_object, self.values_dkey.as_bytes(), &akey, value)?;
             }
             batch.commit().await?;

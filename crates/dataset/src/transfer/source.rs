@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_archive::{Archive, ArchiveHeader, ArchiveId, Loads, Plan, PlanItem};
 use epochstore_client::{Array, Error, KeyRange, Object, ReadPosition, Result};
-use epochstore_protocol::{LeaseKey, encode};
+use epochstore_protocol::{LeaseKey, LeasePurpose, encode};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::arrays::plan_array;
@@ -42,7 +42,8 @@ impl CheckpointReader {
     /// Keeps the checkpoint from retention for 7 days, under one lease for all callers with `transfer_id`.
     #[doc(hidden)]
     pub async fn retain_for_transfer(&self, transfer_id: &[u8]) -> Result<()> {
-        self.container.hold_lease(derive_lease_key(transfer_id), self.get_epoch(), RETENTION_LIFETIME).await.map(drop)
+        let (key, epoch) = (derive_lease_key(transfer_id), self.get_epoch());
+        self.container.hold_checkpoint_lease(key, epoch, RETENTION_LIFETIME, LeasePurpose::Transfer).await.map(drop)
     }
 
     /// Ends the lease of [`Self::retain_for_transfer`], if it exists.

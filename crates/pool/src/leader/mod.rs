@@ -235,6 +235,7 @@ impl Leader {
                         | PoolRequest::RecordSnapshot { lifetime: Some(_), .. }
                         | PoolRequest::RecordRunMarker { lifetime: Some(_), .. }
                         | PoolRequest::HoldLease { .. }
+                        | PoolRequest::HoldCheckpointLease { .. }
                 );
                 if let PoolRequest::BeginSnapshot { token, container } = request {
                     self.pin_renewals.lock().record_renewal(Instant::now(), container, token);

@@ -18,7 +18,7 @@ use super::log_store::LogStore;
 use super::{Command, LogId, LoggedRequest, Membership, Operation, SnapshotMeta, Types, VoterId};
 use crate::PoolState;
 use crate::node::Node;
-use crate::state::{AuditRecord, PoolStateV1, ServerChange, StoredQuotas};
+use crate::state::{AuditRecord, PoolStateV1, ServerChange, StoredHistory, StoredQuotas};
 use crate::view::{MapStamp, Origin, Publication, View, compute_map_digest};
 
 /// Begins a snapshot of disk format 3. In an earlier one, the second byte would be the tag of an `Option`.
@@ -74,7 +74,9 @@ impl ServiceState {
         if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
             return decode(bytes).map(|(parts, additions)| combine_parts(parts, additions));
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_5_HEADER) {
-            return decode(bytes).map(|parts| combine_parts(parts, Default::default()));
+            let (state, quotas, mut history, origin, attempts): (_, _, StoredHistory, _, _) = decode(bytes)?;
+            history.3.clear();
+            return Ok(combine_parts((state, quotas, history, origin, attempts), Default::default()));
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_4_HEADER) {
             let (mut state, quotas): (Self, StoredQuotas) = decode(bytes)?;
             state.pool.import_quotas(quotas);

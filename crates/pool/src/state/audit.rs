@@ -98,7 +98,7 @@ impl PoolState {
             PoolRequest::DeleteSnapshot { container, name, .. } => {
                 let action = match self.containers.get_snapshot(*container, name).ok()?.get_kind() {
                     SnapshotKind::User => "delete_snapshot",
-                    SnapshotKind::Lease => "delete_lease",
+                    SnapshotKind::Lease | SnapshotKind::Run(RunMarker::Deleted, _) => "delete_lease",
                     SnapshotKind::Run(RunMarker::Checkpoint, _) => "delete_checkpoint",
                     SnapshotKind::Run(RunMarker::Pin, _) => "unpin_checkpoint",
                     // An incomplete checkpoint holds no confirmed data.
@@ -107,6 +107,10 @@ impl PoolState {
                 (action, get_name(container), Some(name.clone()))
             }
             PoolRequest::ChangeCheckpoint { container, id, change: CheckpointChange::Pin, .. } => {
+                ("pin_checkpoint", get_name(container), Some(RunMarker::Pin.format_name(*id)))
+            }
+            &PoolRequest::PromotePinnedCandidate { container, id, .. } if self.has_checkpoint(container, id) => return None,
+            PoolRequest::PromotePinnedCandidate { container, id, .. } => {
                 ("pin_checkpoint", get_name(container), Some(RunMarker::Pin.format_name(*id)))
             }
             &PoolRequest::ChangeCheckpoint { container, id, change, .. } => {
@@ -138,7 +142,10 @@ impl PoolState {
             | PoolRequest::RecordRunMarker { .. }
             | PoolRequest::CreateCandidate { .. }
             | PoolRequest::PromoteCandidate { .. }
+            | PoolRequest::RecordCandidate { .. }
+            | PoolRequest::RaiseRetentionFence(..)
             | PoolRequest::HoldLease { .. }
+            | PoolRequest::HoldCheckpointLease { .. }
             | PoolRequest::ReleaseLease { .. }
             | PoolRequest::DrawTicket
             | PoolRequest::DrawClientIndexes(_)

@@ -17,6 +17,25 @@ const UNATTRIBUTED_BYTES_MAX: u64 = 8 << 20;
 /// snapshot without [`PoolState::reserve_capacity`] must clear it.
 pub(super) type UsageBounds = BTreeMap<Option<ContainerId>, [Option<u64>; CatalogClass::ALL.len()]>;
 
+/// The reserve of a class is one in this many of its bound.
+const RESERVE_DIVISOR: u64 = 16;
+
+/// How much of its class a new entry may fill.
+#[derive(Clone, Copy)]
+pub(super) enum Allowance {
+    Regular,
+    WithReserve,
+}
+
+impl Allowance {
+    fn extend_limit(self, limit_bytes: u64) -> u64 {
+        match self {
+            Self::Regular => limit_bytes,
+            Self::WithReserve => limit_bytes + limit_bytes / RESERVE_DIVISOR,
+        }
+    }
+}
+
 /// Returns the bound of `class` in the pool, and in one container.
 ///
 /// The pool's bounds add up to 16 MiB, because the catalog must fit into one message with the rest of the state.
@@ -62,11 +81,16 @@ impl PoolState {
     }
 
     pub(super) fn verify_container_capacity(&self, name: &str) -> Result<()> {
-        self.verify_capacity(None, (CatalogClass::Containers, compute_entry_bytes(name)))
+        self.verify_capacity(None, (CatalogClass::Containers, compute_entry_bytes(name)), Allowance::Regular)
     }
 
     /// Has the result of `verify_capacity`, but counts snapshots only once an upper bound of their usage reaches a limit.
-    pub(super) fn reserve_capacity(&mut self, container: ContainerId, charge: (CatalogClass, u64)) -> Result<()> {
+    pub(super) fn reserve_capacity(
+        &mut self,
+        container: ContainerId,
+        charge: (CatalogClass, u64),
+        allowance: Allowance,
+    ) -> Result<()> {
         let record = self.get_versioned_catalog().get_record(container)?.clone();
         let ((class, new_bytes), mut is_exceeded) = (charge, false);
         let (pool_limit, container_limit) = get_limits(class);
@@ -81,13 +105,18 @@ impl PoolState {
             is_exceeded |= used_bytes + new_bytes > limit_bytes;
         }
         // Only exact counts refuse, so voters with different cached bounds reach the same result.
-        if is_exceeded { self.verify_capacity(Some(container), charge) } else { Ok(()) }
+        if is_exceeded { self.verify_capacity(Some(container), charge, allowance) } else { Ok(()) }
     }
 
-    fn verify_capacity(&self, container: Option<ContainerId>, charge: (CatalogClass, u64)) -> Result<()> {
+    fn verify_capacity(
+        &self,
+        container: Option<ContainerId>,
+        charge: (CatalogClass, u64),
+        allowance: Allowance,
+    ) -> Result<()> {
         let (class, new_bytes) = charge;
         let usages = summarize_usage(class, &self.list_shares(class), container);
-        match usages.iter().find(|usage| usage.used_bytes + new_bytes > usage.limit_bytes) {
+        match usages.iter().find(|usage| usage.used_bytes + new_bytes > allowance.extend_limit(usage.limit_bytes)) {
             Some(usage) => Err(Error::NoSpace(format!("the pool service's catalog is full: {usage}"))),
             None => Ok(()),
         }

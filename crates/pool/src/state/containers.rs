@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, Error, NAME_BYTES_MAX, Quota,
-    RequestToken, Result, Retention, Snapshot,
+    Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, Error, LeasedEpochs,
+    NAME_BYTES_MAX, Quota, RequestToken, Result, Retention, RunMarker, Snapshot, SnapshotKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -254,6 +254,9 @@ impl ContainerTable {
                 "snapshot {name:?} is permanent, and the request may delete only expiring snapshots"
             )));
         }
+        if snapshot.get_kind() == SnapshotKind::Lease {
+            remove_unleased_markers(&mut record);
+        }
         self.catalog.put_record(record);
         Ok(())
     }
@@ -323,6 +326,7 @@ impl ContainerTable {
                 record.snapshots.retain_mut(|snapshot| {
                     !is_changed(snapshot) || Arc::make_mut(snapshot).expiry_time.as_mut().is_none_or(update_time)
                 });
+                remove_unleased_markers(&mut record);
                 self.catalog.put_record(record);
             }
             if let Some(freeze) = self.freezes.get_mut(container) {
@@ -334,6 +338,15 @@ impl ContainerTable {
 
     fn clone_record(&self, container: ContainerId) -> Result<ContainerRecord> {
         self.catalog.get_record(container).map(|record| ContainerRecord::clone(record))
+    }
+}
+
+/// Removes the markers of the deleted checkpoints that no range lease covers any more.
+fn remove_unleased_markers(record: &mut ContainerRecord) {
+    let is_deleted = |snapshot: &Snapshot| matches!(snapshot.get_kind(), SnapshotKind::Run(RunMarker::Deleted, _));
+    if record.snapshots.iter().any(|snapshot| is_deleted(snapshot)) {
+        let leases = LeasedEpochs::from_snapshots(record.snapshots.iter().map(AsRef::as_ref));
+        record.snapshots.retain(|snapshot| !is_deleted(snapshot) || leases.has_enclosing_range(snapshot.epoch));
     }
 }
 

@@ -67,14 +67,17 @@ pub struct PoolState {
     usage_bounds: Cache<UsageBounds>,
     /// The highest committed log position that each group has reported. See [`StoredHistory`].
     log_positions: BTreeMap<GroupId, u64>,
+    /// See `PoolRequest::RaiseRetentionFence` and [`StoredHistory`].
+    retention_fences: BTreeMap<ContainerId, Epoch>,
     /// Snapshots store it separately.
     pub(crate) accepted_loss: AcceptedLoss,
     /// `None` until `Operation::TrackPollSets`. Snapshots store it separately.
     pub(crate) former_poll_sets: Option<FormerPollSets>,
 }
 
-/// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits. The last is unused.
-pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>, BTreeSet<ServerId>, BTreeMap<ContainerId, u64>);
+/// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits. The last has the
+/// retention fences. Disk format 6 leaves it empty, and disk format 5 has other numbers there.
+pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>, BTreeSet<ServerId>, BTreeMap<ContainerId, Epoch>);
 
 /// The stored layout of [`PoolState`] since disk format 3.
 #[derive(Serialize, Deserialize)]
@@ -145,6 +148,7 @@ impl PoolState {
             usages: UsageTable::new(),
             usage_bounds: Cache::default(),
             log_positions: BTreeMap::new(),
+            retention_fences: BTreeMap::new(),
             accepted_loss: AcceptedLoss::default(),
             former_poll_sets: None,
         }
@@ -253,13 +257,13 @@ impl PoolState {
             self.get_versioned_catalog().get_history().clone(),
             self.log_positions.clone(),
             self.list_unused_servers(),
-            BTreeMap::new(),
+            self.retention_fences.clone(),
         )
     }
 
-    pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers, _): StoredHistory) {
+    pub(crate) fn import_history(&mut self, (history, log_positions, unused_servers, retention_fences): StoredHistory) {
         self.containers.get_catalog_mut().extend_history(history);
-        self.log_positions = log_positions;
+        (self.log_positions, self.retention_fences) = (log_positions, retention_fences);
         if let Some(servers) = &mut self.servers {
             servers.unused_servers = unused_servers;
         }
@@ -413,6 +417,7 @@ impl PoolState {
             PoolRequest::DeleteContainer(container) => {
                 self.containers.delete_container(*container)?;
                 self.usages.remove(container);
+                self.retention_fences.remove(container);
                 self.usage_bounds.0.remove(&Some(*container));
             }
             PoolRequest::BeginSnapshot { token, container } => {
@@ -431,8 +436,18 @@ impl PoolState {
                 return result.map(PoolReply::Snapshot);
             }
             &PoolRequest::CreateCandidate { container, id, minimum_epoch, .. } => {
-                return self.create_candidate(sender, container, id, minimum_epoch).map(PoolReply::Snapshot);
+                let epoch = minimum_epoch.max(self.get_versioned_catalog().get_record(container)?.retention.horizon);
+                return self.record_candidate(sender, container, id, epoch).map(PoolReply::Snapshot);
             }
+            &PoolRequest::RecordCandidate { token, container, id, epoch } => {
+                let result = self.record_candidate(sender, container, id, epoch);
+                self.containers.release_provisional_pin(container, token);
+                return result.map(PoolReply::Snapshot);
+            }
+            &PoolRequest::PromotePinnedCandidate { container, id, epoch, .. } => {
+                return self.promote_pinned_candidate(sender, container, id, epoch).map(PoolReply::Snapshot);
+            }
+            &PoolRequest::RaiseRetentionFence(container, epoch) => self.raise_retention_fence(container, epoch)?,
             &PoolRequest::PromoteCandidate { container, id, epoch, .. } => {
                 return self.promote_candidate(sender, container, id, epoch).map(PoolReply::Snapshot);
             }
@@ -441,7 +456,12 @@ impl PoolState {
             }
             &PoolRequest::HoldLease { container, key, epoch, lifetime } => {
                 return self
-                    .hold_lease(sender, container, key, epoch, compute_expiry(lifetime))
+                    .hold_lease(sender, container, key, epoch, compute_expiry(lifetime), None)
+                    .map(PoolReply::Snapshot);
+            }
+            &PoolRequest::HoldCheckpointLease { container, key, epoch, lifetime, purpose } => {
+                return self
+                    .hold_lease(sender, container, key, epoch, compute_expiry(lifetime), Some(purpose))
                     .map(PoolReply::Snapshot);
             }
             PoolRequest::ReleaseLease { container, key } => self.release_lease(*container, *key)?,

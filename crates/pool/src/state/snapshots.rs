@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CheckpointChange, CheckpointId, ContainerId, Epoch, Error, LeaseKey, Result, RunMarker, Snapshot, SnapshotKind,
+    CheckpointChange, CheckpointId, ContainerId, Epoch, Error, LeaseKey, LeasePurpose, LeasedEpochs, Result, RunMarker,
+    Snapshot, SnapshotKind,
 };
 
 use super::PoolState;
 use super::caller::{Caller, Owner};
-use super::capacity::compute_charge;
+use super::capacity::{Allowance, compute_charge};
 
 impl PoolState {
     pub(super) fn get_owner(&self, container: ContainerId, name: &str) -> Option<&Owner> {
@@ -38,7 +39,8 @@ impl PoolState {
         // The log entries of earlier disk formats have no time, and a later entry may delete their snapshots.
         let is_protected =
             self.containers.request_time_seconds.is_some() && caller.is_administrator(self.get_catalog());
-        self.add_snapshot(Owner { caller, lease_secret: None }, container, Snapshot { is_protected, ..snapshot })
+        let snapshot = Snapshot { is_protected, ..snapshot };
+        self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot, Allowance::Regular)
     }
 
     /// It is idempotent without a retry token.
@@ -59,22 +61,21 @@ impl PoolState {
                 self.containers.replace_snapshot(container, snapshot)
             }
             Ok(existing) if existing.epoch == snapshot.epoch => Ok(existing.clone()),
-            _ => self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot),
+            _ => self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot, Allowance::Regular),
         }
     }
 
-    pub(super) fn create_candidate(
+    pub(super) fn record_candidate(
         &mut self,
         caller: Caller,
         container: ContainerId,
         id: CheckpointId,
-        minimum_epoch: Epoch,
+        epoch: Epoch,
     ) -> Result<Snapshot> {
         let name = RunMarker::Candidate.format_name(id);
         if let Ok(existing) = self.containers.get_snapshot(container, &name) {
             return Ok(existing.clone());
         }
-        let epoch = minimum_epoch.max(self.get_versioned_catalog().get_record(container)?.retention.horizon);
         self.record_run_marker(caller, container, Snapshot::new(name, epoch, None))
     }
 
@@ -99,6 +100,33 @@ impl PoolState {
         Ok(checkpoint)
     }
 
+    pub(super) fn promote_pinned_candidate(
+        &mut self,
+        caller: Caller,
+        container: ContainerId,
+        id: CheckpointId,
+        epoch: Epoch,
+    ) -> Result<Snapshot> {
+        let was_complete = self.has_checkpoint(container, id);
+        let checkpoint = self.promote_candidate(caller, container, id, epoch)?;
+        if !was_complete {
+            // The candidate has freed more of the catalog than the pin takes.
+            self.change_checkpoint(caller, container, id, CheckpointChange::Pin)?;
+        }
+        Ok(checkpoint)
+    }
+
+    pub(super) fn has_checkpoint(&self, container: ContainerId, id: CheckpointId) -> bool {
+        self.plan_checkpoint_change(container, id, CheckpointChange::Pin).is_ok()
+    }
+
+    pub(super) fn raise_retention_fence(&mut self, container: ContainerId, epoch: Epoch) -> Result<()> {
+        self.get_versioned_catalog().get_record(container)?;
+        let fence = self.retention_fences.entry(container).or_default();
+        *fence = epoch.max(*fence);
+        Ok(())
+    }
+
     /// Fails the commits in progress. One may have verified writes that a loss discards before its promotion arrives.
     pub(crate) fn delete_candidates(&mut self) {
         for (&container, record) in self.get_catalog().clone().containers.iter() {
@@ -119,7 +147,13 @@ impl PoolState {
     ) -> Result<()> {
         let (added, removed) = self.plan_checkpoint_change(container, id, change)?;
         if let Some(snapshot) = added {
-            self.record_run_marker(caller, container, snapshot)?;
+            if snapshot.get_kind() == SnapshotKind::Run(RunMarker::Deleted, id) {
+                // A deletion works in a full catalog. Its marker replaces the checkpoint's, so their count is bounded.
+                self.usage_bounds.0.clear();
+                self.containers.record_snapshot(container, snapshot, Ok(()))?;
+            } else {
+                self.record_run_marker(caller, container, snapshot)?;
+            }
         }
         removed.map_or(Ok(()), |marker| self.delete_snapshot(None, container, &marker.format_name(id), false))
     }
@@ -135,24 +169,33 @@ impl PoolState {
             let found = self.containers.get_snapshot(container, &marker.format_name(id)).ok();
             found.filter(|snapshot| snapshot.get_kind() != SnapshotKind::User)
         });
-        let Some(&Snapshot { epoch, .. }) = pin.or(checkpoint) else {
-            return Err(Error::NotFound(format!(
-                "the checkpoint with step={} and id={} has been deleted",
-                id.step, id.serial
-            )));
-        };
+        let &Snapshot { epoch, .. } = pin.or(checkpoint).ok_or_else(|| make_deletion_error(id))?;
         let build_marker = |marker: RunMarker| Some(Snapshot::new(marker.format_name(id), epoch, None));
-        let mut snapshots = self.get_versioned_catalog().get_record(container)?.snapshots.iter();
-        let has_reader = snapshots.any(|other| other.get_leased_epochs().is_some_and(|epochs| epochs.contains(&epoch)));
+        let snapshots = &self.get_versioned_catalog().get_record(container)?.snapshots;
+        let find_leases = || LeasedEpochs::from_snapshots(snapshots.iter().map(AsRef::as_ref));
         match change {
             CheckpointChange::Pin => Ok((build_marker(RunMarker::Pin), None)),
             // Up to disk format 4, a deletion could leave only the pin.
             CheckpointChange::Unpin => Ok((build_marker(RunMarker::Checkpoint), pin.and(Some(RunMarker::Pin)))),
-            CheckpointChange::Delete if pin.is_some() => {
+            CheckpointChange::Delete | CheckpointChange::LegacyDelete if pin.is_some() => {
                 Err(Error::InvalidArgument(format!("the checkpoint at step {} is pinned; unpin it first", id.step)))
             }
-            CheckpointChange::DeleteIfUnused if pin.is_some() || has_reader => Ok((None, None)),
-            CheckpointChange::Delete | CheckpointChange::DeleteIfUnused => Ok((None, Some(RunMarker::Checkpoint))),
+            CheckpointChange::DeleteIfUnused if pin.is_some() || find_leases().contains_epoch(epoch) => {
+                Ok((None, None))
+            }
+            CheckpointChange::Delete if find_leases().has_enclosing_range(epoch) => {
+                let has_marker = self.containers.get_snapshot(container, &RunMarker::Deleted.format_name(id)).is_ok();
+                Ok((build_marker(RunMarker::Deleted).filter(|_| !has_marker), Some(RunMarker::Checkpoint)))
+            }
+            CheckpointChange::Delete | CheckpointChange::LegacyDelete | CheckpointChange::DeleteIfUnused => {
+                Ok((None, Some(RunMarker::Checkpoint)))
+            }
+            CheckpointChange::ApplyRetention { keep_count, decision_epoch } => {
+                if self.retention_fences.get(&container).is_some_and(|fence| decision_epoch < *fence) {
+                    return Ok((None, None));
+                }
+                self.plan_checkpoint_change(container, id, CheckpointChange::DeleteIfSuperseded { keep_count })
+            }
             CheckpointChange::DeleteIfSuperseded { keep_count } => {
                 if self.count_superseding_checkpoints(container, id)? < keep_count as usize {
                     return Ok((None, None));
@@ -179,13 +222,19 @@ impl PoolState {
         key: LeaseKey,
         epoch: Epoch,
         expiry_time: Duration,
+        purpose: Option<LeasePurpose>,
     ) -> Result<Snapshot> {
         let name = key.format_name();
         if self.is_lease_held(container, key)? {
             return self.containers.renew_snapshot(container, &name, expiry_time);
         }
+        let allowance = match purpose {
+            Some(LeasePurpose::Open(id)) if !self.has_checkpoint(container, id) => return Err(make_deletion_error(id)),
+            Some(LeasePurpose::Open(_)) | None => Allowance::Regular,
+            Some(LeasePurpose::Transfer) => Allowance::WithReserve,
+        };
         let owner = Owner { caller, lease_secret: Some(key.secret) };
-        self.add_snapshot(owner, container, Snapshot::new(name, epoch, Some(expiry_time)))
+        self.add_snapshot(owner, container, Snapshot::new(name, epoch, Some(expiry_time)), allowance)
     }
 
     pub(super) fn release_lease(&mut self, container: ContainerId, key: LeaseKey) -> Result<()> {
@@ -248,15 +297,25 @@ impl PoolState {
         }
     }
 
-    fn add_snapshot(&mut self, owner: Owner, container: ContainerId, snapshot: Snapshot) -> Result<Snapshot> {
+    fn add_snapshot(
+        &mut self,
+        owner: Owner,
+        container: ContainerId,
+        snapshot: Snapshot,
+        allowance: Allowance,
+    ) -> Result<Snapshot> {
         let owner = snapshot.expiry_time.and(Some(owner));
-        let admission = self.reserve_capacity(container, compute_charge(&snapshot, owner.as_ref()));
+        let admission = self.reserve_capacity(container, compute_charge(&snapshot, owner.as_ref()), allowance);
         let snapshot = self.containers.record_snapshot(container, snapshot, admission)?;
         if let Some(owner) = owner {
             self.containers.get_catalog_mut().set_last_owner(container, owner);
         }
         Ok(snapshot)
     }
+}
+
+fn make_deletion_error(id: CheckpointId) -> Error {
+    Error::NotFound(format!("the checkpoint with step={} and id={} has been deleted", id.step, id.serial))
 }
 
 fn make_ownership_error(caller: Caller, action: &str, name: &str) -> Error {

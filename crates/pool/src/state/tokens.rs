@@ -33,6 +33,8 @@ impl TokenKey {
             PoolRequest::CreateContainer { token, .. } => return Some(Self::CreateContainer(token)),
             PoolRequest::RecordSnapshot { container, token, .. }
             | PoolRequest::CreateCandidate { container, token, .. }
+            | PoolRequest::RecordCandidate { container, token, .. }
+            | PoolRequest::PromotePinnedCandidate { container, token, .. }
             | PoolRequest::PromoteCandidate { container, token, .. } => (container, token, false),
             PoolRequest::DeleteSnapshot { container, token, .. }
             | PoolRequest::ChangeCheckpoint { container, token, .. } => (container, token, true),

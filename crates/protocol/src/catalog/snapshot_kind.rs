@@ -3,6 +3,7 @@
 //! A kind is stored as the form of the snapshot's name. Only the pool service forms such names, for the request of that
 //! kind, and it refuses them in `RecordSnapshot`, so no choice of a name can produce or block one.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,9 @@ use crate::{Epoch, Result, draw_random_id};
 
 const LEASE_PREFIX: &str = "reader-";
 /// The upper half of a range lease's id.
-const RANGE_LEASE_TAG: u64 = 0xffff_ffff;
+const RANGE_LEASE_TAG: u32 = 0xffff_ffff;
+/// The upper half of the id of the lease at a range's first epoch. The lower half is that of the range lease.
+const RANGE_START_TAG: u32 = 0xffff_fffe;
 
 /// Identifies a checkpoint in its run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +35,8 @@ pub enum RunMarker {
     Checkpoint,
     /// It is complete, and exempt from retention.
     Pin,
+    /// It was deleted within the range of a lease. The pool service removes this marker once no lease covers it.
+    Deleted,
 }
 
 impl RunMarker {
@@ -45,6 +50,7 @@ impl RunMarker {
             Self::Candidate => "candidate-step",
             Self::Checkpoint => "checkpoint-step",
             Self::Pin => "pinned-step",
+            Self::Deleted => "deleted-leased-step",
         }
     }
 }
@@ -64,9 +70,11 @@ impl LeaseKey {
         Ok(Self { id: draw_random_id()?, secret: draw_random_id()? })
     }
 
-    /// Draws the key of a range lease, which also keeps all older checkpoints from retention.
-    pub fn draw_range_key() -> Result<Self> {
-        Self::draw_key().map(|key| Self { id: RANGE_LEASE_TAG << 32 | key.id, ..key })
+    /// Draws the keys of the leases at the first and at the last epoch of a range. The second also protects the
+    /// checkpoints between them, and all older ones while the first does not exist.
+    pub fn draw_range_keys() -> Result<[Self; 2]> {
+        let Self { id, secret } = Self::draw_key()?;
+        Ok([RANGE_START_TAG, RANGE_LEASE_TAG].map(|tag| Self { id: u64::from(tag) << 32 | id >> 32, secret }))
     }
 
     /// Returns the name of the lease's snapshot.
@@ -98,7 +106,7 @@ impl SnapshotKind {
             let id = CheckpointId { serial: parse_hexadecimal(serial)?, step: step.parse().ok()? };
             is_canonical.then_some(Self::Run(marker, id))
         };
-        [RunMarker::Checkpoint, RunMarker::Pin, RunMarker::Candidate]
+        [RunMarker::Checkpoint, RunMarker::Pin, RunMarker::Candidate, RunMarker::Deleted]
             .into_iter()
             .find_map(parse_marker)
             .unwrap_or(Self::User)
@@ -115,9 +123,9 @@ impl SnapshotKind {
     }
 
     /// Returns whether every group has logged the epoch of such a snapshot. A lease can be at the epoch of a read of
-    /// only some groups, and a candidate is recorded before its epoch is closed.
+    /// only some groups, and a candidate is recorded before its epoch is closed. A deleted checkpoint counts as a lease.
     pub fn has_closed_epoch(self) -> bool {
-        !matches!(self, Self::Lease | Self::Run(RunMarker::Candidate, _))
+        !matches!(self, Self::Lease | Self::Run(RunMarker::Candidate | RunMarker::Deleted, _))
     }
 }
 
@@ -128,12 +136,36 @@ impl Snapshot {
         let kind = SnapshotKind::parse_name(&self.name);
         if kind.allows_expiry(self.expiry_time.is_some()) { kind } else { SnapshotKind::User }
     }
+}
 
-    /// Returns the epochs of the checkpoints that this snapshot keeps from retention, if it is a lease.
-    pub fn get_leased_epochs(&self) -> Option<RangeInclusive<Epoch>> {
-        let id = parse_hexadecimal(self.name.strip_prefix(LEASE_PREFIX)?)?;
-        let first_epoch = if id >> 32 == RANGE_LEASE_TAG { Epoch::ZERO } else { self.epoch };
-        SnapshotKind::Lease.allows_expiry(self.expiry_time.is_some()).then_some(first_epoch..=self.epoch)
+/// The epochs of the checkpoints that a container's leases protect.
+pub struct LeasedEpochs(Vec<RangeInclusive<Epoch>>);
+
+impl LeasedEpochs {
+    /// Finds the leases among all `snapshots` of a container.
+    pub fn from_snapshots<'a>(snapshots: impl IntoIterator<Item = &'a Snapshot>) -> Self {
+        let parse_lease = |snapshot: &Snapshot| {
+            let id = parse_hexadecimal(snapshot.name.strip_prefix(LEASE_PREFIX)?)?;
+            snapshot.expiry_time.and(Some((((id >> 32) as u32, id as u32), snapshot.epoch)))
+        };
+        let leases = BTreeMap::from_iter(snapshots.into_iter().filter_map(parse_lease));
+        let build_range = |(&(tag, suffix), &epoch): (&(u32, u32), &Epoch)| match tag {
+            RANGE_LEASE_TAG => {
+                leases.get(&(RANGE_START_TAG, suffix)).map_or(Epoch::ZERO, |first| epoch.min(*first))..=epoch
+            }
+            _ => epoch..=epoch,
+        };
+        Self(leases.iter().map(build_range).collect())
+    }
+
+    /// Returns whether a lease protects the checkpoint at `epoch`.
+    pub fn contains_epoch(&self, epoch: Epoch) -> bool {
+        self.0.iter().any(|epochs| epochs.contains(&epoch))
+    }
+
+    /// Like [`Self::contains_epoch`], but ignores the leases that are at `epoch` and so keep it readable themselves.
+    pub fn has_enclosing_range(&self, epoch: Epoch) -> bool {
+        self.0.iter().any(|epochs| epochs.contains(&epoch) && epoch != *epochs.end())
     }
 }
 
@@ -148,7 +180,7 @@ mod tests {
 
     #[test]
     fn exactly_the_formatted_names_are_reserved() {
-        for marker in [RunMarker::Candidate, RunMarker::Checkpoint, RunMarker::Pin] {
+        for marker in [RunMarker::Candidate, RunMarker::Checkpoint, RunMarker::Pin, RunMarker::Deleted] {
             for step in [i64::MIN, -3, 0, 10, i64::MAX] {
                 let id = CheckpointId { serial: 0xabc, step };
                 assert_eq!(SnapshotKind::parse_name(&marker.format_name(id)), SnapshotKind::Run(marker, id));

@@ -61,11 +61,19 @@ impl PoolGateway {
         if let PoolRequest::RecordSnapshot { container, epoch, .. }
         | PoolRequest::RecordRunMarker { container, epoch, .. }
         | PoolRequest::CreateCandidate { container, minimum_epoch: epoch, .. }
+        | PoolRequest::RecordCandidate { container, epoch, .. }
         | PoolRequest::PromoteCandidate { container, epoch, .. }
+        | PoolRequest::PromotePinnedCandidate { container, epoch, .. }
+        | PoolRequest::HoldCheckpointLease { container, epoch, .. }
         | PoolRequest::HoldLease { container, epoch, .. } = request
         {
-            let needs_closed_epoch =
-                !matches!(request, PoolRequest::HoldLease { .. } | PoolRequest::CreateCandidate { .. });
+            let needs_closed_epoch = !matches!(
+                request,
+                PoolRequest::HoldLease { .. }
+                    | PoolRequest::HoldCheckpointLease { .. }
+                    | PoolRequest::CreateCandidate { .. }
+                    | PoolRequest::RecordCandidate { .. }
+            );
             if !self.is_epoch_verified(container, epoch, needs_closed_epoch) {
                 self.verify_issued_epoch(epoch).await?;
                 // Failover in every group takes a log that ends below a snapshot for an old disk.

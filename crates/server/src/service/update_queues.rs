@@ -31,7 +31,11 @@ impl UpdateQueues {
         | PoolRequest::HoldLease { container, .. }
         | PoolRequest::ReleaseLease { container, .. }
         | PoolRequest::CreateCandidate { container, .. }
+        | PoolRequest::RecordCandidate { container, .. }
         | PoolRequest::PromoteCandidate { container, .. }
+        | PoolRequest::PromotePinnedCandidate { container, .. }
+        | PoolRequest::HoldCheckpointLease { container, .. }
+        | PoolRequest::RaiseRetentionFence(container, _)
         | PoolRequest::ChangeCheckpoint { container, .. }) = *request
         else {
             return None;

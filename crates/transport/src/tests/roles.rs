@@ -1,6 +1,6 @@
 //! Every role against every request, through a real connection.
 
-use epochstore_protocol::{CheckpointId, LeaseKey, RunMarker};
+use epochstore_protocol::{CheckpointId, LeaseKey, LeasePurpose, RunMarker};
 
 use super::*;
 
@@ -35,6 +35,7 @@ fn list_requests() -> Vec<(Level, Request)> {
     let delete = |is_expiring_only| PoolRequest::DeleteSnapshot { token, container, name: name(), is_expiring_only };
     let (key, id) = (LeaseKey { id: 1, secret: 1 }, CheckpointId { serial: 1, step: 1 });
     let mark = |marker, lifetime| PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime };
+    let hold = |lifetime, purpose| PoolRequest::HoldCheckpointLease { container, key, epoch, lifetime, purpose };
     let pool_requests = [
         (OtherContainer, PoolRequest::ReportUnreachable { instance, is_refused: true }),
         (ReadOnly, PoolRequest::OpenContainer(container.to_string())),
@@ -63,6 +64,11 @@ fn list_requests() -> Vec<(Level, Request)> {
             },
         ),
         (ReadWrite, PoolRequest::PromoteCandidate { token, container, id, epoch }),
+        (ReadWrite, PoolRequest::PromotePinnedCandidate { token, container, id, epoch }),
+        (ReadWrite, PoolRequest::RecordCandidate { token, container, id, epoch }),
+        (ReadWrite, PoolRequest::RaiseRetentionFence(container, epoch)),
+        (ReadOnly, hold(short, LeasePurpose::Open(id))),
+        (ReadWrite, hold(long, LeasePurpose::Transfer)),
         (Administrator, PoolRequest::Format { servers: vec![], group_count: 1 }),
         (Administrator, PoolRequest::Extend(vec![])),
         (Administrator, PoolRequest::Drain(vec![])),
