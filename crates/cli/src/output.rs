@@ -53,6 +53,12 @@ pub fn format_list(items: impl IntoIterator<Item = impl Display>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
 }
 
+/// Rounds down, from two minutes on to whole minutes, so that it never overstates the time until a deadline.
+pub fn format_remaining_time(seconds: u64) -> String {
+    let rounded_seconds = if seconds < 120 { seconds } else { seconds - seconds % 60 };
+    humantime::format_duration(Duration::from_secs(rounded_seconds)).to_string()
+}
+
 pub fn format_unix_time(time: Duration) -> String {
     let seconds = time.as_secs().min(FORMATTED_UNIX_SECONDS_MAX);
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()

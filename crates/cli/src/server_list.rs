@@ -64,6 +64,14 @@ impl FromStr for ServerList {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        // In `a,b@rack1`, the fault domain may be meant for the whole list, as after Slurm's `$SLURM_NODELIST`.
+        let mut later_entries = split_host_list(text).skip_while(|entry| entry.contains('@'));
+        if let Some(entry) = later_entries.next() {
+            ensure!(
+                !later_entries.any(|other| other.contains('@')),
+                "{entry:?} has no fault domain, but a later entry of the list has; write @FAULT_DOMAIN after each entry"
+            );
+        }
         Ok(Self(split_host_list(text).map(expand_servers).collect::<Result<Vec<_>>>()?.concat()))
     }
 }
@@ -189,7 +197,9 @@ mod tests {
             let expected: Vec<ServerSpecification> = expected.split(',').map(|entry| entry.parse().unwrap()).collect();
             assert_eq!(parse_list(text).unwrap(), expected);
         }
-        for text in ["n[]", "n[2-1]", "n[1-]", "n[a-b]", "n[1-2", "n[0-4294967295]", "n[1-4]@r[1-2]"] {
+        for text in
+            ["n[]", "n[2-1]", "n[1-]", "n[a-b]", "n[1-2", "n[0-4294967295]", "n[1-4]@r[1-2]", "a,b@r", "a@r,b[1-2],c@s"]
+        {
             assert!(parse_list(text).is_err(), "{text:?}");
         }
         assert_eq!(parse_server_list(&b"n[1-3]@r\n"[..]).unwrap(), parse_list("n1@r,n2@r,n3@r").unwrap());

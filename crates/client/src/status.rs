@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 pub use self::health::Health;
-use self::health::{assess_health, describe_imbalance, list_problems};
+use self::health::{assess_health, describe_imbalance, describe_missing_tolerance, list_problems};
 pub use self::space::Space;
 use self::times::describe_time_offset;
 use crate::support::reject_reply;
@@ -62,6 +62,7 @@ pub struct PoolStatus {
     /// Count of `Up` servers that answered under another map version, or that precede the pool service's.
     pub stale_server_count: usize,
     /// Lower bound of the further servers that can fail at once with all data still readable and the pool still serving.
+    /// The servers of a maintenance window count as stopped.
     pub tolerated_failure_count: usize,
     /// The same for whole fault domains, whichever they are.
     pub tolerated_domain_failure_count: usize,
@@ -376,6 +377,7 @@ fn aggregate_status(
     }
     status.problems = list_problems(reports, &status.catalog_usage);
     status.problems.extend(describe_imbalance(&balance).filter(|_| !status.is_rebalancing));
+    status.problems.extend(describe_missing_tolerance(placement, groups.values().copied()));
     if !status.flapping_servers.is_empty() {
         let servers = Vec::from_iter(status.flapping_servers.iter().map(ServerId::to_string)).join(", ");
         status.problems.push(format!("flapping link, kept down until its outages end: server {servers}"));

@@ -62,7 +62,7 @@ impl LedGroup {
 /// The servers that matter to a group, once its log and the pool map agree on the members.
 ///
 /// From then on every commit has receipts from these members' current instances. So one scan of the index finds all
-/// stripes that need work, however many writes run concurrently.
+/// stripes on former members, however many writes run concurrently.
 pub(crate) struct GroupServers {
     pub placement: Arc<Placement>,
     group: GroupId,
@@ -94,7 +94,12 @@ impl GroupServers {
         self.servers.iter().copied().filter(|&server| self.is_former_member(server))
     }
 
-    /// Returns whether the fragments of `holder` must move. A server that is stopped for maintenance keeps its own.
+    /// Returns whether the group has substitutes, whose fragments can be misplaced although they are members.
+    pub fn has_substitutes(&self) -> bool {
+        !self.placement.get_layout(self.group).get_substitutes().is_empty()
+    }
+
+    /// Returns whether all fragments of `holder` must move. A server that is stopped for maintenance keeps its own.
     pub fn is_former_member(&self, holder: ServerId) -> bool {
         !self.get_members().contains(&holder) && !self.placement.get_map().is_stopped_for_maintenance(holder)
     }

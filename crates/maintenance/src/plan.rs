@@ -1,6 +1,6 @@
 //! Decides what one stripe needs. Failure, return, drain, extension and damage all take this path.
 
-use epochstore_placement::Placement;
+use epochstore_placement::{FragmentState, Placement};
 use epochstore_protocol::{
     DATA_FRAGMENT_COUNT_MAX, FragmentMove, GroupId, PoolMap, Redundancy, ServerEntry, ServerId, StripeLocation,
 };
@@ -8,7 +8,7 @@ use epochstore_protocol::{
 /// The work that gives a stripe full redundancy on the group's members.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RepairPlan {
-    /// Every fragment is intact on a member, or on a server that is stopped for maintenance.
+    /// Every fragment is intact and well placed, or on a server that is stopped for maintenance.
     Healthy,
     /// Store these fragments, then log the relocations.
     Move(Vec<FragmentMove>),
@@ -45,6 +45,22 @@ pub(crate) fn has_failed_holder(map: &PoolMap, holders: &[ServerId], damaged_hol
         .any(|&holder| !is_readable(map, holder, damaged_holders) && !is_deferred(map, holder, damaged_holders))
 }
 
+fn get_fragment_state(map: &PoolMap, holder: ServerId, damaged_holders: &[ServerId]) -> FragmentState {
+    if is_readable(map, holder, damaged_holders) {
+        FragmentState::Stored
+    } else if is_deferred(map, holder, damaged_holders) {
+        FragmentState::Deferred
+    } else {
+        FragmentState::Missing
+    }
+}
+
+/// Returns whether [`plan_repair`] moves a readable fragment of the stripes of `group` that have these `holders`.
+pub(crate) fn is_misplaced(placement: &Placement, group: GroupId, holders: &[ServerId]) -> bool {
+    let get_state = |index: usize| get_fragment_state(placement.get_map(), holders[index], &[]);
+    placement.get_layout(group).has_misplaced_fragment(holders, get_state)
+}
+
 /// Plans the repair of a stripe of `group`. `damaged_holders` are known to have no intact copy of their fragment.
 pub fn plan_repair(
     placement: &Placement,
@@ -58,27 +74,17 @@ pub fn plan_repair(
     if unreadable_count > parity_count.into() || layout.get_stripe_width_max() <= parity_count.into() {
         return RepairPlan::Blocked;
     }
-    // A slow member may lack the space for a fragment.
-    let is_usable = |&member: &ServerId| !layout.is_avoided(member);
-    let mut holders = stripe.holders.clone();
+    let get_state = |index: usize| get_fragment_state(map, stripe.holders[index], damaged_holders);
     let mut moves = Vec::new();
-    for (index, &holder) in (0..).zip(&stripe.holders) {
-        let destination = match layout.members.contains(&holder) {
-            true if is_readable(map, holder, damaged_holders) => continue,
-            false if is_deferred(map, holder, damaged_holders) => continue,
-            true if is_usable(&holder) => Some(holder),
-            _ => {
-                let others = Vec::from_iter(holders.iter().copied().filter(|&other| other != holder));
-                layout.choose_replacement(stripe.id, &others).filter(is_usable)
-            }
-        };
+    for (index, destination) in layout.plan_holders(stripe.id, &stripe.holders, get_state).into_iter().enumerate() {
         let Some(destination) = destination else {
             return RepairPlan::Rewrite(
                 layout.limit_redundancy(Redundancy::new(DATA_FRAGMENT_COUNT_MAX as u8, parity_count)),
             );
         };
-        holders[usize::from(index)] = destination;
-        moves.push(FragmentMove { index, destination });
+        if destination != stripe.holders[index] || get_state(index) == FragmentState::Missing {
+            moves.push(FragmentMove { index: index as u8, destination });
+        }
     }
     if moves.is_empty() { RepairPlan::Healthy } else { RepairPlan::Move(moves) }
 }

@@ -1,7 +1,7 @@
 //! The rebuild of one group.
 //!
 //! Two loops run side by side, so that a long pass of one never delays the stripes without redundancy of the other. One
-//! verifies restarted holders and repairs damaged stripes. The other relocates the fragments of former members. Progress
+//! verifies restarted holders and repairs damaged stripes. The other relocates the fragments that are misplaced. Progress
 //! is the group's log, so a change of the group's servers simply cancels both and starts them again. If both work on one
 //! stripe, the log refuses the later relocation.
 
@@ -16,7 +16,7 @@ use epochstore_protocol::{
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::context::Context;
@@ -25,7 +25,9 @@ use crate::damage_reports::forward_reports;
 use crate::dispatch::{Dispatcher, ORDER_COUNT_MAX};
 use crate::downtime::update_downtimes;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{RepairPlan, count_unreadable_fragments, has_failed_holder, is_reachable, is_readable, plan_repair};
+use crate::plan::{
+    RepairPlan, count_unreadable_fragments, has_failed_holder, is_misplaced, is_reachable, is_readable, plan_repair,
+};
 use crate::rewrite::rewrite_stripe;
 use crate::throttle::WorkClass;
 use crate::verify::{check_reports, verify_holders};
@@ -37,11 +39,13 @@ const GRACE_PERIOD: Duration = Duration::from_secs(5);
 const BATCH_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 /// How long a relocation waits for others to share its log entry, which costs a flush on every index replica.
 const BATCH_DELAY_MAX: Duration = Duration::from_millis(100);
+/// The least time between two searches for misplaced fragments among the stripes that have committed on substitutes.
+const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Runs for the life of the process, and is idle while this server does not lead `group`.
 pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
-    let mut changes = group.watch_changes();
+    let (mut changes, mut index_changes) = (group.watch_changes(), group.watch_changes());
     // A further change does not extend a running grace period, so an unstable server cannot postpone rebuild forever.
     let mut grace_deadline = None;
     loop {
@@ -67,7 +71,7 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
                     () = group.inventory_changed.notified() => {}
                     () = rebuild.wait_for_new_holder(&mut changes) => {}
                     () = rebuild.repair_damage(&damage_checked) => {}
-                    () = rebuild.relocate_fragments(&mut grace_deadline, &damage_checked) => {}
+                    () = rebuild.relocate_fragments(&mut grace_deadline, &damage_checked, &mut index_changes) => {}
                 }
             }
             _ => tokio::select! {
@@ -122,12 +126,18 @@ impl<'a> Rebuild<'a> {
     }
 
     /// Returns only when this server has stopped serving the group.
-    async fn relocate_fragments(self, grace_deadline: &mut Option<Instant>, damage_checked: &Notify) {
+    async fn relocate_fragments(
+        self,
+        grace_deadline: &mut Option<Instant>,
+        damage_checked: &Notify,
+        index_changes: &mut watch::Receiver<()>,
+    ) {
         update_downtimes(self.context);
         let mut backoff = Backoff::default();
         let start_time = *grace_deadline.get_or_insert_with(|| Instant::now() + GRACE_PERIOD);
         while self.context.read_group(self.group.id, |_| ()).is_ok() {
-            let delays = self.list_delays(start_time);
+            index_changes.mark_unchanged();
+            let (delays, has_started) = (self.list_delays(start_time), Instant::now() >= start_time);
             let count_unreadable =
                 |holders: &[_]| count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
             let is_critical = |HolderList { holders, parity_count, .. }: &HolderList| {
@@ -136,7 +146,8 @@ impl<'a> Rebuild<'a> {
             };
             let is_due = |HolderList { holders, parity_count, .. }: &HolderList| {
                 count_unreadable(holders) <= usize::from(*parity_count)
-                    && holders.iter().any(|&holder| self.servers.is_former_member(holder))
+                    && (holders.iter().any(|&holder| self.servers.is_former_member(holder))
+                        || has_started && is_misplaced(&self.servers.placement, self.group.id, holders))
                     && delays.iter().all(|(_, server)| !holders.contains(server))
             };
             let outcome = (self.relocate_stripes(WorkClass::Critical, is_critical).await)
@@ -150,14 +161,28 @@ impl<'a> Rebuild<'a> {
             if self.back_off_after_failure(outcome, &mut backoff).await.is_err() {
                 continue;
             }
-            if let Some((deadline, _)) = next_delay {
+            let has_delayed_stripe = !has_started && self.has_misplaced_stripe();
+            let deadlines = next_delay.map(|(deadline, _)| deadline).into_iter();
+            if let Some(deadline) = deadlines.chain(has_delayed_stripe.then_some(start_time)).min() {
                 _ = timeout_at(deadline, damage_checked.notified()).await;
             } else {
                 *grace_deadline = None;
                 // Whatever remains on former members is blocked until the damage or the group's servers change.
-                damage_checked.notified().await;
+                tokio::select! {
+                    biased;
+                    () = damage_checked.notified() => {}
+                    // A commit needs only holders that are members, and may have chosen them under an older map.
+                    () = index_changes.changed().then(|_| sleep(PLACEMENT_CHECK_INTERVAL)),
+                        if self.servers.has_substitutes() => {}
+                }
             }
         }
+    }
+
+    fn has_misplaced_stripe(self) -> bool {
+        let is_selected = |list: &HolderList| is_misplaced(&self.servers.placement, self.group.id, &list.holders);
+        self.context.read_group(self.group.id, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))
+            == Ok(true)
     }
 
     /// Awaits `step`, which can take minutes, and meanwhile repairs the stripes that new reports show to be critical.

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{count_unreadable_fragments, has_failed_holder, is_reachable, is_readable};
+use crate::plan::{count_unreadable_fragments, has_failed_holder, is_misplaced, is_reachable, is_readable};
 
 /// The time over which the rebuild rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -97,6 +97,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     status.rebuild_obstacle = damage.describe_obstacle();
     drop(damage);
 
+    let domain_member_count = placement.count_members_per_domain(group).max(1);
     let damaged_deferred_count = count_damaged_stripes(context, &led_group, &placement, &mut status)?;
     context
         .read_group(group, |view| {
@@ -112,8 +113,13 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
                 if count_unreadable_fragments(map, holders, &[]) > 0 && !has_failed_holder(map, holders, &[]) {
                     status.deferred_stripe_count += stripe_count;
                 }
-                if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {
+                if is_misplaced(&placement, group, holders) {
                     status.misplaced_stripe_count += stripe_count;
+                    let domain_count =
+                        placement.count_tolerated_domain_failures(holders.iter().copied(), parity_count.into());
+                    if domain_count < usize::from(parity_count) / domain_member_count {
+                        status.concentrated_stripe_count += stripe_count;
+                    }
                 }
             }
             for container in view.index.list_containers() {
@@ -184,9 +190,10 @@ fn record_redundancy(
 ) {
     let map = placement.get_map();
     let unreadable_count = count_unreadable_fragments(map, holders, damaged_holders);
-    let readable_holders = holders.iter().copied().filter(|&holder| is_readable(map, holder, damaged_holders));
-    let server_count = parity_count.saturating_sub(unreadable_count as u8);
-    let domain_count = placement.count_tolerated_domain_failures(readable_holders, server_count.into()) as u8;
+    let is_reliable = |&holder: &ServerId| is_readable(map, holder, damaged_holders) && !map.may_stop(holder);
+    let reliable_holders = holders.iter().copied().filter(is_reliable);
+    let server_count = parity_count.saturating_sub((holders.len() - reliable_holders.clone().count()) as u8);
+    let domain_count = placement.count_tolerated_domain_failures(reliable_holders, server_count.into()) as u8;
     let tolerance = status.tolerances.entry(container).or_insert(StripeTolerance { server_count, domain_count });
     tolerance.server_count = tolerance.server_count.min(server_count);
     tolerance.domain_count = tolerance.domain_count.min(domain_count);

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::hash::choose_index;
 
-type HolderList = SmallVec<[ServerId; MEMBER_COUNT_MAX]>;
+pub(crate) type HolderList = SmallVec<[ServerId; MEMBER_COUNT_MAX]>;
 
 /// The servers of one group under one pool map. All are up.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,8 +25,10 @@ pub(crate) struct Substitution {
     pub regular_member_count: usize,
     /// The members that get no new fragments.
     pub avoided_members: Vec<ServerId>,
-    /// The fault domain of each member.
-    pub domains: Vec<ServerId>,
+    /// The members that are or have been avoided, so that substitutes may hold fragments in their place.
+    pub substituted_members: Vec<ServerId>,
+    /// Each member, and each server that would be one if it were not stopped for maintenance, with its fault domain.
+    pub domains: Vec<(ServerId, ServerId)>,
     /// The most regular members in one fault domain. No stripe gets more holders in one.
     pub domain_holder_count_max: usize,
     pub stripe_width_max: usize,
@@ -48,6 +50,11 @@ impl GroupLayout {
         self.substitution
             .as_ref()
             .map_or(&self.members, |substitution| &self.members[..substitution.regular_member_count])
+    }
+
+    /// Returns the members that are no regular ones.
+    pub fn get_substitutes(&self) -> &[ServerId] {
+        &self.members[self.get_regular_members().len()..]
     }
 
     /// Returns the most fragments that a new stripe can have.
@@ -105,11 +112,20 @@ impl GroupLayout {
     /// Returns a member for one more fragment of a stripe whose other fragments are on `holders`. It is an avoided
     /// member only if no other one keeps the spread over fault domains.
     pub fn choose_replacement(&self, stripe: StripeId, holders: &[ServerId]) -> Option<ServerId> {
-        let substitutes = &self.members[self.get_regular_members().len()..];
-        let first_index = choose_index([u64::from(stripe.sequence), stripe.client], substitutes.len());
-        let mut candidates = (self.rotate_regular_members(stripe).chain(rotate_servers(substitutes, first_index)))
-            .filter(|member| !holders.contains(member) && self.has_room_in_domain(*member, holders));
+        let mut candidates = self.iter_candidates(stripe, holders);
         candidates.clone().find(|&member| !self.is_avoided(member)).or_else(|| candidates.next())
+    }
+
+    /// Iterates over the members that have room beside `holders`, the regular ones first.
+    pub(crate) fn iter_candidates(
+        &self,
+        stripe: StripeId,
+        holders: &[ServerId],
+    ) -> impl Iterator<Item = ServerId> + Clone {
+        let substitutes = self.get_substitutes();
+        let first_index = choose_index([u64::from(stripe.sequence), stripe.client], substitutes.len());
+        (self.rotate_regular_members(stripe).chain(rotate_servers(substitutes, first_index)))
+            .filter(|member| !holders.contains(member) && self.has_room_in_domain(*member, holders))
     }
 
     /// Returns a member that can take the place of one of the avoided `holders`, none of which will get a fragment.
@@ -118,17 +134,17 @@ impl GroupLayout {
         self.choose_replacement(stripe, &retained).filter(|&member| !self.is_avoided(member))
     }
 
-    fn rotate_regular_members(&self, stripe: StripeId) -> impl Iterator<Item = ServerId> + Clone {
+    pub(crate) fn rotate_regular_members(&self, stripe: StripeId) -> impl Iterator<Item = ServerId> + Clone {
         let members = self.get_regular_members();
         rotate_servers(members, choose_index([stripe.client, u64::from(stripe.sequence)], members.len()))
     }
 
     /// The regular members satisfy the limit together, so a stripe with fewer holders always has room for one of them.
-    fn has_room_in_domain(&self, member: ServerId, holders: &[ServerId]) -> bool {
+    pub(crate) fn has_room_in_domain(&self, member: ServerId, holders: &[ServerId]) -> bool {
         let Some(substitution) = &self.substitution else { return true };
-        let find_domain = |server| Some(substitution.domains[self.members.iter().position(|&other| other == server)?]);
-        let domain = find_domain(member);
-        holders.iter().filter(|&&holder| find_domain(holder) == domain).count() < substitution.domain_holder_count_max
+        let domain = substitution.domains.iter().find(|(server, _)| *server == member).map(|(_, domain)| domain);
+        let is_peer = |(server, other): &&(ServerId, ServerId)| Some(other) == domain && holders.contains(server);
+        substitution.domains.iter().filter(is_peer).count() < substitution.domain_holder_count_max
     }
 }
 

@@ -10,9 +10,11 @@
 
 mod assignment;
 mod balancer;
+mod domain_tolerance;
 mod domains;
 mod extension;
 mod hash;
+mod holders;
 mod home;
 mod initial;
 mod layout;
@@ -27,10 +29,13 @@ use std::sync::{Arc, OnceLock};
 use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, StripeId};
 
 use crate::hash::{choose_index, hash_bytes, hash_words};
+pub use crate::holders::{FragmentState, HolderPlan};
 pub use crate::home::{HomeCounts, HomePlacement};
 pub use crate::layout::GroupLayout;
 use crate::preferences::PreferenceTable;
-pub use crate::rebalancing::{changes_only_spares, compute_final_map, create_first_table, plan_table_change};
+pub use crate::rebalancing::{
+    changes_only_spares, compute_final_map, create_first_table, list_reinstated_servers, plan_table_change,
+};
 pub use crate::shares::Balance;
 
 /// A new pool has at least this many groups, so that it can grow to this many servers with a leader on each.
@@ -151,6 +156,11 @@ impl Placement {
     pub fn count_members_per_domain(&self, group: GroupId) -> usize {
         let members = self.find_layout(group).map(|_| self.get_table().list_slot_servers(group, &self.map));
         self.get_table().get_domains().count_in_largest_domain(&members.unwrap_or_default())
+    }
+
+    /// Returns whether the table has yet to restore the tolerance of a fault domain's loss, which the pool has had.
+    pub fn is_domain_tolerance_missing(&self) -> bool {
+        domain_tolerance::is_tolerance_missing(&self.map, self.get_table())
     }
 
     /// Compares the slots of the servers that are up or in maintenance with their weights.

@@ -4,14 +4,16 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use epochstore_protocol::{
-    GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PlacementTable, PoolMap, ServerEntry, ServerId,
-    TableRow,
+    GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PlacementTable, PoolMap, SERVER_COUNT_MIN,
+    ServerEntry, ServerId, TableRow,
 };
 
+use crate::domain_tolerance::is_extension_incomplete;
 use crate::domains::FaultDomains;
 use crate::extension::ExtensionState;
 use crate::initial::Ring;
 use crate::layout::GroupLayout;
+use crate::shares::TOLERANT_DOMAIN_LIMIT;
 use crate::slow_servers::{add_substitutes, choose_replicas};
 use crate::spares::{SpareList, choose_first_spares};
 
@@ -191,36 +193,52 @@ impl PreferenceTable {
             return slots;
         }
         let mut members = Vec::from_iter(slots.iter().flatten().copied());
+        // A short row exceeds a tolerant limit only to stay writable. The rest of the extension will make room.
+        let is_growth_limited = row.members.len() < slots.len()
+            && self.domain_member_count_max <= TOLERANT_DOMAIN_LIMIT
+            && self.domains.count_in_largest_domain(row.members) <= TOLERANT_DOMAIN_LIMIT
+            && is_extension_incomplete(map);
         // The recorded spares may exceed the limit together, but not beside a member that has returned since.
-        let has_returned_member = row.spares.iter().any(|&(member, _)| is_up(member));
+        let is_limit_enforced = is_growth_limited || row.spares.iter().any(|&(member, _)| is_up(member));
         let recorded_limit = self.domain_member_count_max.max(PARITY_COUNT_MIN);
         for &(member, spare) in row.spares {
             if let Some(slot) = row.members.iter().position(|&other| other == member)
                 && slots[slot].is_none()
                 && is_up(spare)
                 && !members.contains(&spare)
-                && (!has_returned_member || self.domains.count_in_domain(&members, spare) < recorded_limit)
+                && (!is_limit_enforced || self.domains.count_in_domain(&members, spare) < recorded_limit)
             {
                 slots[slot] = Some(spare);
                 members.push(spare);
             }
         }
         let filled_count = members.len();
-        if filled_count < slots.len() {
-            self.add_spares(group, &mut members, slots.len(), is_up);
+        if is_growth_limited {
+            self.add_spares(group, &mut members, SERVER_COUNT_MIN.min(slots.len()), MEMBER_COUNT_MAX, is_up);
+            self.add_spares(group, &mut members, slots.len(), TOLERANT_DOMAIN_LIMIT, is_up);
+        } else if filled_count < slots.len() {
+            self.add_spares(group, &mut members, slots.len(), MEMBER_COUNT_MAX, is_up);
         }
         let vacant_slots = slots.iter_mut().filter(|slot| slot.is_none());
         vacant_slots.zip(&members[filled_count..]).for_each(|(slot, &spare)| *slot = Some(spare));
         slots
     }
 
-    /// Fills `members` up to `width`. The limit per fault domain rises only when no spare satisfies it.
-    fn add_spares(&self, group: GroupId, members: &mut Vec<ServerId>, width: usize, is_up: impl Fn(ServerId) -> bool) {
+    /// Fills `members` up to `width`. The limit per fault domain rises only when no spare satisfies it, and at most to
+    /// `domain_limit_max`.
+    fn add_spares(
+        &self,
+        group: GroupId,
+        members: &mut Vec<ServerId>,
+        width: usize,
+        domain_limit_max: usize,
+        is_up: impl Fn(ServerId) -> bool,
+    ) {
         let first_spares = &self.first_spares.get_or_init(|| self.choose_first_spares())[usize::from(group.0)];
-        for domain_member_count_max in self.domain_member_count_max.. {
+        for domain_member_count_max in self.domain_member_count_max.min(domain_limit_max)..=domain_limit_max {
             let mut has_rejected_spare = false;
             for spare in self.iter_spares(group, first_spares) {
-                if members.len() == width {
+                if members.len() >= width {
                     return;
                 }
                 if is_up(spare) && !members.contains(&spare) {

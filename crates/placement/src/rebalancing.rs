@@ -7,11 +7,12 @@
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    DomainLimits, GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PoolMap, ServerId, TableChange, TableRow,
+    DomainLimits, GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PoolMap, ServerId, ServerState, TableChange, TableRow,
 };
 
 use crate::Placement;
 use crate::balancer::{Balancer, MoveCost};
+use crate::domain_tolerance::{defer_surplus_servers, has_had_tolerance, has_joined, is_removed};
 use crate::preferences::{PreferenceTable, interleave_domains};
 use crate::shares::{Shares, TOLERANT_DOMAIN_LIMIT, list_weights};
 
@@ -34,11 +35,11 @@ pub fn plan_table_change(
 ) -> Option<TableChange> {
     let placement = Placement::new(map.clone());
     let preferences = placement.get_table();
-    // An added server gets no slot before it starts, so no data moves twice.
-    let has_joined = |server: ServerId| {
-        server.0 < map.parameters.initial_server_count || map.servers[server.0 as usize].has_started()
-    };
-    let weights = list_weights(map, |server| is_assigned(server) && has_joined(server));
+    let mut weights = list_weights(map, |server| is_assigned(server) && has_joined(map, server));
+    let has_had_tolerance = has_had_tolerance(map, preferences);
+    if has_had_tolerance && map.iter_servers().any(|(server, _)| is_assigned(server) && !has_joined(map, server)) {
+        defer_surplus_servers(map, preferences, &mut weights);
+    }
     let old_rows = list_rows(map, preferences);
     let old_limits = get_domain_limits(map, preferences, &old_rows);
     let shares = Shares::new(&weights, preferences.get_domains(), old_rows.len(), MEMBER_COUNT_MAX);
@@ -54,7 +55,7 @@ pub fn plan_table_change(
         rows: old_rows.clone(),
     };
     step.remove_unassigned_servers();
-    step.balance_members();
+    step.balance_members(has_had_tolerance);
     step.balance_replicas(&old_rows);
     if step.rows == old_rows {
         step.balance_leaders();
@@ -79,6 +80,17 @@ pub fn changes_only_spares(map: &PoolMap, change: &TableChange) -> bool {
             let old_row = preferences.get_row(*group);
             old_row.members == row.members && old_row.replicas == row.replicas
         })
+}
+
+/// Returns the `Recovered` servers if `change` takes a slot from a server that is not removed. They must become `Up`
+/// with it, or that server would be a substitute and keep the fragments that the change is to move.
+pub fn list_reinstated_servers(map: &PoolMap, change: &TableChange) -> Vec<ServerId> {
+    let preferences = PreferenceTable::get_or_compute(map);
+    let displaces_server = change.rows.iter().any(|(group, row)| {
+        preferences.get_row(*group).members.iter().any(|&old| !row.members.contains(&old) && !is_removed(map, old))
+    });
+    let servers = map.iter_servers().filter(|(_, entry)| displaces_server && entry.state == ServerState::Recovered);
+    servers.map(|(server, _)| server).collect()
 }
 
 /// Returns `map` after all changes that its table needs.
@@ -164,9 +176,11 @@ impl Step<'_> {
         }
     }
 
-    fn balance_members(&mut self) {
-        let limit = self.shares.choose_domain_limit(self.limits.member_count_max.into());
-        self.limits.member_count_max = limit as u8;
+    /// With `has_had_tolerance`, the recorded limit stays tolerant even while the rows cannot be.
+    fn balance_members(&mut self, has_had_tolerance: bool) {
+        let recorded_limit_max = if has_had_tolerance { TOLERANT_DOMAIN_LIMIT } else { MEMBER_COUNT_MAX };
+        let limit = self.shares.choose_domain_limit(recorded_limit_max.min(self.limits.member_count_max.into()));
+        self.limits.member_count_max = limit.min(recorded_limit_max) as u8;
         let get_cost = |group: usize, server| {
             let row = &self.rows[group];
             if row.replicas.contains(&server) || self.active_replicas[group].contains(&server) {
@@ -262,7 +276,10 @@ fn balance_spares(map: &PoolMap, limits: DomainLimits, rows: &mut Vec<TableRow>)
         }
     };
     let members = placement.list_slot_rows();
+    // Layouts can survive the loss of a fault domain under a higher limit too, if servers of a large one are down.
+    let is_tolerant = members.iter().all(|row| shares.domains.count_in_largest_domain(row) <= TOLERANT_DOMAIN_LIMIT);
     let limit = shares.choose_domain_limit(limits.member_count_max.into()).max(limits.member_count_max.into());
+    let limit = if is_tolerant { limit.min(TOLERANT_DOMAIN_LIMIT) } else { limit };
     let tolerated_level = shares.compute_tolerated_level();
     let balance_rows =
         |limit| Balancer::new(shares, limit, None, members.clone(), get_cost).balance_rows(tolerated_level);

@@ -86,13 +86,7 @@ impl<'a> Shares<'a> {
     /// Returns the limit per fault domain that follows `current_limit`. It rises only as far as the tolerated level needs,
     /// and falls only as far as costs no balance. A limit that survives a domain's failure is kept at any imbalance.
     pub fn choose_domain_limit(self, current_limit: usize) -> usize {
-        let mut domains = vec![(0, 0); self.weights.len()];
-        for server in self.iter_servers() {
-            let (size, weight) = &mut domains[self.domains.get_domain(server).0 as usize];
-            (*size, *weight) = (*size + 1, *weight + self.weights[server.0 as usize] as usize);
-        }
-        let is_feasible = |limit: &usize| domains.iter().map(|(size, _)| size.min(limit)).sum::<usize>() >= self.width;
-        let feasible_limit = (1..self.width).find(is_feasible).unwrap_or(self.width);
+        let (domains, feasible_limit) = (self.list_domain_totals(), self.find_feasible_limit());
         let total_weight = domains.iter().map(|(_, weight)| weight).sum::<usize>().max(1);
         let shares = domains.iter().map(|&(size, weight)| (weight * self.width).div_ceil(total_weight).min(size));
         let proportional_limit = shares.fold(feasible_limit, usize::max);
@@ -105,6 +99,23 @@ impl<'a> Shares<'a> {
         } else {
             limit
         }
+    }
+
+    /// Returns the lowest limit per fault domain under which a group can have all its slots.
+    pub fn find_feasible_limit(self) -> usize {
+        let domains = self.list_domain_totals();
+        let is_feasible = |limit: &usize| domains.iter().map(|(size, _)| size.min(limit)).sum::<usize>() >= self.width;
+        (1..self.width).find(is_feasible).unwrap_or(self.width)
+    }
+
+    /// Returns the server count and the weight of each fault domain.
+    fn list_domain_totals(self) -> Vec<(usize, usize)> {
+        let mut domains = vec![(0, 0); self.weights.len()];
+        for server in self.iter_servers() {
+            let (size, weight) = &mut domains[self.domains.get_domain(server).0 as usize];
+            (*size, *weight) = (*size + 1, *weight + self.weights[server.0 as usize] as usize);
+        }
+        domains
     }
 
     fn compute_best_level(self, domain_limit: usize) -> Level {

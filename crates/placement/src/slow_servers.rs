@@ -47,11 +47,14 @@ pub(crate) fn add_substitutes(
             members.push(spare);
         }
     }
+    let member_domains = members.iter().map(|&member| (member, domains.get_domain(member))).collect();
     members.retain(is_up);
+    let regular_members = members[..regular_member_count].iter().copied();
     let mut substitution = Substitution {
         regular_member_count,
         avoided_members: members.iter().copied().filter(|&member| map.is_slow(member)).collect(),
-        domains: members.iter().map(|&member| domains.get_domain(member)).collect(),
+        substituted_members: regular_members.filter(|&member| get_state(map, member).has_substitutes()).collect(),
+        domains: member_domains,
         domain_holder_count_max: domain_holder_count_max.unwrap_or(1),
         stripe_width_max: slot_count,
     };

@@ -46,18 +46,34 @@ fn change_map(map: &mut PoolMap, domain_count: usize, draw_number: &mut impl FnM
     }
 }
 
+fn tolerates_domain_failure(map: &Arc<PoolMap>) -> bool {
+    let placement = Placement::new(map.clone());
+    (0..map.parameters.group_count).all(|group| placement.count_members_per_domain(GroupId(group)) <= 2)
+}
+
 /// Returns whether the table needed a change. Group G is ready if bit G % 64 of `ready_mask` is set.
 /// Without `is_strict`, any count of index replicas may change while a server is down.
 fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, label: &str) -> bool {
     let is_ready = |group: GroupId| ready_mask >> (group.0 % 64) & 1 == 1;
     let Some(change) = plan_table_change(map, |server| is_assigned(map, server), is_ready) else { return false };
     let old_layouts = compute_layouts(map);
+    let had_tolerance = tolerates_domain_failure(map);
     Arc::make_mut(map).change_table(&change).unwrap();
+    let (placement, has_unstarted_server) =
+        (Placement::new(map.clone()), map.servers.iter().any(|entry| !entry.has_started()));
     let has_down_server = map.iter_servers().any(|(server, entry)| is_assigned(map, server) && !entry.state.is_up());
+    // A row that reaches its full width takes any spare for its down members, as in every pool with too few domains up.
+    let may_need_spares = has_down_server && has_unstarted_server;
+    assert!(
+        !had_tolerance || may_need_spares || tolerates_domain_failure(map),
+        "{label}: a domain's loss is not survived"
+    );
     for (group, (old, new)) in (0..).map(GroupId).zip(old_layouts.iter().zip(compute_layouts(map))) {
         let added_count = new.replicas.iter().filter(|replica| !old.replicas.contains(replica)).count();
+        // A group stays narrow rather than use a server that an incomplete extension would make the third of its domain.
         let is_valid = BTreeSet::from_iter(&new.members).len() == new.members.len()
-            && new.members.len() >= old.members.len()
+            && (new.members.len() >= old.members.len()
+                || has_unstarted_server && placement.count_members_per_domain(group) <= 2)
             && new.replicas.len() == old.replicas.len()
             && new.replicas.iter().all(|replica| new.members.contains(replica));
         assert!(is_valid, "{label} group={group}: {old:?} became {new:?}");

@@ -44,6 +44,11 @@ impl PoolMap {
         self.get_maintenance_window().is_some_and(|window| window.servers.contains(&server))
     }
 
+    /// Returns whether `server` may stop at any moment, because it is in a maintenance window that is not ending.
+    pub fn may_stop(&self, server: ServerId) -> bool {
+        self.get_maintenance_window().is_some_and(|window| !window.is_ending && window.servers.contains(&server))
+    }
+
     /// Returns whether `server` is `Down` during its maintenance window, so that its fragments are not rebuilt.
     pub fn is_stopped_for_maintenance(&self, server: ServerId) -> bool {
         self.is_in_maintenance(server) && self.get_server(server).is_some_and(|entry| entry.state == ServerState::Down)

@@ -128,7 +128,8 @@ pub struct ContainerUsage {
     pub pending_aggregation_epoch: Option<Epoch>,
 }
 
-/// How many more failures at once leave all stripes of a container in one group readable.
+/// How many more failures at once leave all stripes of a container in one group readable, once the servers of the
+/// maintenance window have stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeTolerance {
     /// Failures of servers.
@@ -148,8 +149,10 @@ pub struct GroupStatus {
     pub degraded_stripe_count: u64,
     /// Count of the degraded stripes that lack only fragments of servers that are stopped for maintenance.
     pub deferred_stripe_count: u64,
-    /// Count of stripes with a readable fragment on a server that is not a member.
+    /// Count of stripes with a readable fragment that rebuild has to move.
     pub misplaced_stripe_count: u64,
+    /// Count of the misplaced stripes that survive the loss of fewer fault domains than they will after that.
+    pub concentrated_stripe_count: u64,
     /// The most fragments that any one stripe lacks.
     pub missing_fragment_count_max: u8,
     /// Whether a stripe lacks more fragments than it has parities.

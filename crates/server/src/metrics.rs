@@ -242,7 +242,7 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap, pool_time: Duration) -> Ve
         ("full_targets", "Targets that refuse new data for lack of space.", storage.full_target_count.into()),
         ("degraded_stripes", "Stripes of the served groups that lack a fragment.", degraded_count),
         ("deferred_stripes", "Those that lack only servers that are stopped for maintenance.", deferred_count),
-        ("misplaced_stripes", "Stripes of the served groups with a fragment on a non-member.", misplaced_count),
+        ("misplaced_stripes", "Stripes of the served groups with a fragment to move.", misplaced_count),
         ("missing_fragments_max", "The most fragments that one stripe of the served groups lacks.", missing_count_max),
         ("spare_fragments_min", "The fewest further fragments that one such stripe can lose.", spare_count_min),
         ("fragments", "Stored fragments.", storage.fragment_count),

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use indicatif::HumanDuration;
 
 use super::pool::{find_server, list_domain_servers};
 use crate::context::Context;
-use crate::output::{format_list, print_line, start_spinner};
+use crate::output::{format_list, format_remaining_time, print_line, start_spinner};
 use crate::values::parse_duration;
 
 #[derive(clap::Args)]
@@ -46,7 +45,7 @@ pub async fn run_command(context: &Context, Arguments { domain, duration, timeou
     let spinner = start_spinner("moving the servers' roles");
     let window = pool.begin_maintenance(servers, duration, timeout).await?.maintenance.unwrap_or_default();
     drop(spinner);
-    let remaining_time = HumanDuration(window.remaining_seconds.map_or(duration, Duration::from_secs));
+    let remaining_time = format_remaining_time(window.remaining_seconds.unwrap_or(duration.as_secs()));
     print_line(format!(
         "servers {} can stop; the maintenance expires in {remaining_time}",
         format_list(&window.servers)

@@ -9,7 +9,7 @@ use epochstore_client::{ContainerSpace, Error, Health, Pool, PoolStatus, ServerI
 use indicatif::HumanDuration;
 
 use crate::context::Context;
-use crate::output::{format_bytes, format_list, format_quota, format_table, print_line};
+use crate::output::{format_bytes, format_list, format_quota, format_remaining_time, format_table, print_line};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -146,7 +146,7 @@ fn describe_maintenance(status: &PoolStatus) -> Option<String> {
     if window.is_ending {
         return Some(format!("{subject} is returning"));
     }
-    let remaining_time = window.remaining_seconds.map(|seconds| HumanDuration(Duration::from_secs(seconds)));
+    let remaining_time = window.remaining_seconds.map(format_remaining_time);
     let (stopped_count, server_count) = (window.stopped_servers.len(), window.servers.len());
     let parts = [
         Some(format!("{subject}, {stopped_count} of {server_count} servers stopped")),

@@ -1,7 +1,7 @@
 //! The verdict on a pool, and the conditions that refuse or delay its clients' operations.
 
-use epochstore_placement::Balance;
-use epochstore_protocol::{CatalogUsage, DeviceState, ServerStatus, VOTER_COUNT};
+use epochstore_placement::{Balance, Placement};
+use epochstore_protocol::{CatalogUsage, DeviceState, GroupStatus, ServerStatus, VOTER_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::PoolStatus;
@@ -117,6 +117,19 @@ pub(super) fn describe_imbalance(balance: &Balance) -> Option<String> {
         false => "start or exclude the down servers",
     };
     Some(format!("imbalance: server {server} has {:.2} times its share of the groups; {remedy}", balance.imbalance))
+}
+
+/// Describes what has to move before the pool survives the loss of as many fault domains as it can.
+pub(super) fn describe_missing_tolerance<'a>(
+    placement: &Placement,
+    groups: impl Iterator<Item = &'a GroupStatus>,
+) -> Option<String> {
+    let subject = match groups.map(|group| group.concentrated_stripe_count).sum::<u64>() {
+        _ if placement.is_domain_tolerance_missing() => "groups have too many members".to_owned(),
+        0 => return None,
+        stripe_count => format!("{stripe_count} stripes have too many fragments"),
+    };
+    Some(format!("{subject} in one fault domain; `epochstore wait` returns once they have moved"))
 }
 
 /// Lists the devices of a server for which `describe_state` returns a text, if there are any.

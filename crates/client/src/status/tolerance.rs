@@ -26,7 +26,12 @@ impl PoolStatus {
         unreported_count: usize,
     ) {
         // A failed server that is not marked down stops its groups.
-        let down_counts = DownCounts::new(placement.get_map(), &self.unresponsive_servers);
+        let map = placement.get_map();
+        let absent_servers = map
+            .iter_servers()
+            .map(|(server, _)| server)
+            .filter(|&server| map.may_stop(server) || self.unresponsive_servers.contains(&server));
+        let down_counts = DownCounts::new(map, &Vec::from_iter(absent_servers));
         let allowed_down_count = down_counts.count_allowed_failures(FailureUnit::Server, PARITY_COUNT_MIN);
         if allowed_down_count < PARITY_COUNT_MIN {
             self.problems.push(format!(
@@ -76,15 +81,17 @@ impl PoolStatus {
         down_counts: &DownCounts,
         parity_count: usize,
     ) -> FailureCounts {
-        let has_answered =
-            |voter: &ServerId| self.servers.get(voter.0 as usize).is_some_and(|server| server.storage.is_some());
-        let live_voters = Vec::from_iter(self.service_voters.iter().copied().filter(has_answered));
+        let is_reliable = |server: &ServerId| {
+            self.servers.get(server.0 as usize).is_some_and(|summary| summary.storage.is_some())
+                && !placement.get_map().may_stop(*server)
+        };
+        let live_voters = Vec::from_iter(self.service_voters.iter().copied().filter(is_reliable));
         let spare_voter_count = live_voters.len().saturating_sub(VOTER_COUNT / 2 + 1);
         let voter_counts = [
             if live_voters.len() >= VOTER_COUNT { parity_count } else { spare_voter_count },
             placement.count_tolerated_domain_failures(live_voters, spare_voter_count),
         ];
-        let members = self.servers.iter().filter(|server| server.state.is_up() && server.storage.is_some());
+        let members = self.servers.iter().filter(|server| server.state.is_up() && is_reliable(&server.id));
         let members = Vec::from_iter(members.map(|server| server.id));
         // The narrowest stripe has one data fragment.
         let spare_member_count = members.len().saturating_sub(1 + parity_count);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochstore_placement::{changes_only_spares, create_first_table, plan_table_change};
+use epochstore_placement::{changes_only_spares, create_first_table, list_reinstated_servers, plan_table_change};
 use epochstore_protocol::{Error, GroupId, MapVersion, PoolMap, Result, ServerId, ServerState, TableChange};
 use tokio::time::{Instant, sleep};
 
@@ -57,7 +57,7 @@ impl Leader {
         if map.table.is_some() {
             return Ok(());
         }
-        self.commit_table_change(run_computation(move || create_first_table(&map)).await?).await
+        self.commit_table_change(run_computation(move || create_first_table(&map)).await?, Vec::new()).await
     }
 
     /// Commits the next change if that is due. Returns the map's version if it needs none.
@@ -87,16 +87,19 @@ impl Leader {
                 change = partial_change;
             }
         }
+        let old_map = map.clone();
+        let (reinstated, change) =
+            run_computation(move || (list_reinstated_servers(&old_map, &change), change)).await?;
         // The checks of an exclusion need reports under one map version.
         let _exclusive = self.exclusion_lock.lock().await;
-        self.commit_table_change(change).await?;
+        self.commit_table_change(change, reinstated).await?;
         *progress = Progress { changed_version: Some(map.get_next_version()), start_time: Instant::now() };
         Ok(None)
     }
 
-    async fn commit_table_change(&self, change: TableChange) -> Result<()> {
+    async fn commit_table_change(&self, change: TableChange, reinstated: Vec<ServerId>) -> Result<()> {
         let (previous_map_version, row_count) = (change.map_version.0, change.rows.len());
-        self.commit_operation(Operation::ChangeServers(ServerChange::ChangeTable(change))).await?;
+        self.commit_operation(Operation::ChangeServers(ServerChange::Rebalance { change, reinstated })).await?;
         tracing::info!(previous_map_version, row_count, "changed the placement table");
         Ok(())
     }

@@ -61,6 +61,8 @@ pub(crate) enum ServerChange {
     ExpireMaintenance(Duration),
     /// Removes a maintenance window that is ending.
     FinishMaintenance,
+    /// Like `ChangeTable`, and makes `Recovered` servers `Up`, so that the fragments on their substitutes move.
+    Rebalance { change: TableChange, reinstated: Vec<ServerId> },
 }
 
 /// What the pool service knows about a server beyond its map entry.
@@ -364,6 +366,15 @@ impl ServerTable {
                 *self = table;
             }
             ServerChange::ChangeTable(change) => Arc::make_mut(&mut self.map).change_table(change)?,
+            ServerChange::Rebalance { change, reinstated } => {
+                let indexes = self.resolve_servers(reinstated)?;
+                Arc::make_mut(&mut self.map).change_table(change)?;
+                for index in indexes {
+                    if self.map.servers[index].state == ServerState::Recovered {
+                        self.change_entry(index, self.map.version).state = ServerState::Up;
+                    }
+                }
+            }
             ServerChange::ExcludeDomain(map_version, servers) => {
                 if *map_version != self.map.version {
                     return Err(Error::Unavailable(format!("map_version={map_version} changed during the exclusion")));

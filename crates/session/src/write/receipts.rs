@@ -1,6 +1,6 @@
 //! Tracks which fragments of a stripe have a receipt that a leader will accept. No I/O.
 
-use epochstore_placement::GroupLayout;
+use epochstore_placement::{FragmentState, GroupLayout};
 use epochstore_protocol::{
     Incarnation, MEMBER_COUNT_MAX, MapVersion, NewStripe, PoolMap, ServerId, ServerInstance, StripeId, StripeShape,
 };
@@ -27,7 +27,7 @@ impl ReceiptTable {
         Self { id, shape, holders, missing_receipts: (1 << shape.get_width()) - 1, map_version: map.version }
     }
 
-    /// Replaces the holders that are no longer members, and discards the receipts of those and of restarted ones.
+    /// Replaces the holders that are no longer well placed, and discards the receipts of those and of restarted ones.
     /// It also replaces the slow holders that have given no receipt. Returns false if the group has become too small for this shape.
     pub fn apply_map(&mut self, map: &PoolMap, layout: &GroupLayout) -> bool {
         if map.version == self.map_version {
@@ -38,16 +38,13 @@ impl ReceiptTable {
             return true;
         }
         let layout = layout.adapt_to_parity_count(self.shape.parity_count);
-        for index in 0..self.holders.len() {
-            let mut server = self.holders[index].server;
-            let is_awaited = self.missing_receipts & 1 << index != 0;
-            if !layout.members.contains(&server) || is_awaited && layout.is_avoided(server) {
-                let others: SmallVec<[_; MEMBER_COUNT_MAX]> =
-                    self.holders.iter().map(|holder| holder.server).filter(|&other| other != server).collect();
-                let replacement = layout.choose_replacement(self.id, &others);
-                let Some(replacement) = replacement.filter(|&member| !layout.is_avoided(member)) else { return false };
-                server = replacement;
-            }
+        let servers: SmallVec<[_; MEMBER_COUNT_MAX]> = self.holders.iter().map(|holder| holder.server).collect();
+        let get_state = |index: usize| match self.missing_receipts & 1 << index {
+            0 => FragmentState::Stored,
+            _ => FragmentState::Missing,
+        };
+        for (index, server) in layout.plan_holders(self.id, &servers, get_state).into_iter().enumerate() {
+            let Some(server) = server else { return false };
             let holder = get_instance(map, server);
             if std::mem::replace(&mut self.holders[index], holder) != holder {
                 self.missing_receipts |= 1 << index;
