@@ -210,6 +210,27 @@ def test_one_range_lease_protects_all_steps(
     assert [info.step for info in run.list_checkpoints()] == [5]
 
 
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_long_dataset_has_two_leases_for_only_its_range(run: epochstore.Run, is_copy: bool) -> None:
+    for step in range(10):
+        with run.begin_checkpoint(step) as checkpoint:
+            checkpoint.define("field", 1, "i8", dims="x")[:] = step
+    dataset = xarray.open_dataset(run, step=slice(2, 7))
+    if is_copy:
+        with dataset:
+            dataset = pickle.loads(pickle.dumps(dataset))
+    assert sum(snapshot.name.startswith("reader-") for snapshot in run.list_snapshots()) == 2
+    epochs = {info.epoch for info in run.list_checkpoints()[2:8]}
+    run.delete_checkpoint(4)
+    run.set_retention(1)
+    assert [info.step for info in run.list_checkpoints()] == [2, 3, 5, 6, 7, 9]
+    assert epochs <= {snapshot.epoch for snapshot in run.list_snapshots()}
+    assert dataset["field"].values[:, 0].tolist() == [2, 3, 4, 5, 6, 7]
+    dataset.close()
+    run.set_retention(1)
+    assert len(run.list_snapshots()) == 1
+
+
 def test_last_open_copy_releases_the_lease(run: epochstore.Run) -> None:
     for step in range(2):
         write_field(run, step)

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use epochstore_client::Result;
 use epochstore_dataset::{Part, TransferOptions, TransferOutcome};
+use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 
 use crate::container::NativeContainer;
@@ -23,10 +24,13 @@ fn run_transfer<F: Future<Output = Result<TransferOutcome>> + Send>(
     let part = Part::new(index, count).map_err(|error| convert_error(py, error.into()))?;
     let options = TransferOptions { part, may_take_over, ..TransferOptions::default() };
     let progress = options.progress.clone();
-    let TransferOutcome { step, id, file_count, missing_file_count } = block_on(py, async || {
+    let outcome @ TransferOutcome { step, id, file_count, missing_file_count, .. } = block_on(py, async || {
         let transfer = Box::pin(transfer(options));
         if shows_progress { progress.print_during(transfer).await } else { transfer.await }
     })?;
+    if let Some(notice) = outcome.describe_newer_checkpoint() {
+        py.import("warnings")?.call_method1("warn", (notice, py.get_type::<PyRuntimeWarning>(), 2))?;
+    }
     Ok((step, id, file_count, missing_file_count, progress.get_transferred_bytes()))
 }
 

@@ -82,7 +82,7 @@ pub async fn run_command(context: &Context, command: &Command) -> Result<()> {
         Command::Verify { share, .. } => ("verified", share, false),
     };
     let options = TransferOptions { part: *part, may_take_over, ..TransferOptions::default() };
-    let TransferOutcome { step, id, file_count, missing_file_count } =
+    let outcome @ TransferOutcome { step, id, file_count, missing_file_count, .. } =
         options.progress.print_during(Box::pin(run_transfer(context, command, &options))).await?;
     let size = format_bytes(options.progress.get_transferred_bytes());
     let prefix = if *part == Part::WHOLE { String::new() } else { format!("part {part} ") };
@@ -92,7 +92,8 @@ pub async fn run_command(context: &Context, command: &Command) -> Result<()> {
         (_, 0) => "; the checkpoint is complete".to_owned(),
         _ => format!("; {missing_file_count} of {file_count} files remain for other parts"),
     };
-    print_line(format!("{prefix}{verb} {size} of step {step}, id {id}{suffix}"))
+    let notice = outcome.describe_newer_checkpoint().map_or(String::new(), |notice| format!(", but {notice}"));
+    print_line(format!("{prefix}{verb} {size} of step {step}, id {id}{suffix}{notice}"))
 }
 
 async fn run_transfer(context: &Context, command: &Command, options: &TransferOptions) -> Result<TransferOutcome> {

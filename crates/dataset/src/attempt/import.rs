@@ -231,6 +231,12 @@ impl ImportAttempt {
         Ok(self.run.load_checkpoints().await?.contains_key(&self.attempt))
     }
 
+    /// Returns the step of the run's latest checkpoint, if that began after this attempt.
+    pub(crate) async fn find_newer_step(&self) -> Result<Option<i64>> {
+        let latest = self.run.load_checkpoints().await?.into_keys().next_back();
+        Ok(latest.filter(|latest| *latest > self.attempt).map(|latest| latest.step))
+    }
+
     /// Fails unless the attempt can commit or has committed.
     pub(crate) async fn verify_not_ended(&self) -> Result<()> {
         if self.is_open().await? || self.is_complete().await? { Ok(()) } else { Err(self.report_end()) }

@@ -54,6 +54,20 @@ pub struct TransferOutcome {
     pub file_count: u32,
     /// The count of those that other parts have yet to transfer. With 0, the transfer is complete.
     pub missing_file_count: u32,
+    /// The step of the destination's latest checkpoint, if the result of an import or a copy is an older one. A repetition
+    /// finds the earlier result, and does not make it the latest again.
+    pub latest_step: Option<i64>,
+}
+
+impl TransferOutcome {
+    /// Returns the message for the user if the result is not its run's latest checkpoint.
+    pub fn describe_newer_checkpoint(&self) -> Option<String> {
+        let (latest_step, id) = (self.latest_step?, self.id);
+        Some(format!(
+            "the run's latest checkpoint is step {latest_step}, not this one; to return to it, restart from id {id}, or \
+             delete the newer checkpoints"
+        ))
+    }
 }
 
 impl Default for TransferOptions {
@@ -172,7 +186,13 @@ pub async fn verify_archive(directory: &Path, options: &TransferOptions) -> Resu
     };
     let files = options.part.select_files(file_count).collect();
     options.transfer_files(files, |file| archive.get_file_bytes(file), verify_file).await?;
-    Ok(TransferOutcome { step: description.step, id: description.source_id, file_count, missing_file_count: 0 })
+    Ok(TransferOutcome {
+        step: description.step,
+        id: description.source_id,
+        file_count,
+        missing_file_count: 0,
+        latest_step: None,
+    })
 }
 
 async fn open_archive(directory: &Path) -> Result<(Archive, Description)> {
@@ -222,13 +242,15 @@ impl<'a> Import<'a> {
             Ok(()) | Err(Error::Fenced { .. }) => self.attempt.list_missing_files().await?.len() as u32,
             Err(error) => return Err(error),
         };
+        let mut latest_step = None;
         if missing_file_count == 0 {
             Box::pin(self.attempt.commit()).await?;
+            latest_step = self.attempt.find_newer_step().await?;
         } else {
             Box::pin(self.attempt.verify_not_ended()).await.and(result)?;
         }
         let AttemptId { serial: id, step } = self.attempt.get_id();
-        Ok(TransferOutcome { step, id, file_count: self.file_count, missing_file_count })
+        Ok(TransferOutcome { step, id, file_count: self.file_count, missing_file_count, latest_step })
     }
 
     async fn store_files(

@@ -125,7 +125,7 @@ impl Source {
 
     pub(super) fn build_outcome(&self, missing_file_count: u32) -> TransferOutcome {
         let (Description { step, source_id: id, .. }, file_count) = (&self.description, self.plan.get_file_count());
-        TransferOutcome { step: *step, id: *id, file_count, missing_file_count }
+        TransferOutcome { step: *step, id: *id, file_count, missing_file_count, latest_step: None }
     }
 
     /// Writes the files of one part that `archive` lacks.

@@ -20,9 +20,6 @@ use crate::HostOptions;
 use crate::entry::{ContainerList, Entry, LogPosition};
 use crate::fault::InjectedFault;
 
-/// Older gaps are dropped, and their epochs are then readable without verification.
-const RESTART_GAP_COUNT_MAX: usize = 4096;
-
 /// The replicated state. A replica's image stores `index` separately, in the index's own encoding.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GroupState {
@@ -43,7 +40,8 @@ pub(crate) struct GroupState {
     /// The epochs whose writes an accepted loss may have discarded.
     #[serde(skip)]
     pub lost_epochs: Vec<Range<Epoch>>,
-    /// The epochs between the last one and each restart from disks, ascending. See `leader::restart_gaps`.
+    /// The epochs between the last one and each restart from disks, ascending. See `leader::restart_gaps`. None is ever
+    /// dropped, because another group would take that for proof that its epochs are intact.
     #[serde(skip)]
     pub restart_gaps: Vec<Range<Epoch>>,
     /// If the group has lost all its logs, the last container that existed then. No container up to it is served.
@@ -154,9 +152,6 @@ impl GroupState {
         }
         if is_loss_accepted {
             self.lost_epochs.push(gap.clone());
-        }
-        if self.restart_gaps.len() >= RESTART_GAP_COUNT_MAX {
-            self.restart_gaps.remove(0);
         }
         self.restart_gaps.push(gap);
         self.close_epoch(restart_epoch);

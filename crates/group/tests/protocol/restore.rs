@@ -125,6 +125,28 @@ fn a_discarded_epoch_cannot_be_closed_for_a_snapshot() {
 }
 
 #[test]
+fn a_discarded_epoch_stays_unreadable_after_thousands_of_restarts() {
+    const RESTART_COUNT: u32 = 4200;
+    let mut options = epochstore_simulator::ClusterOptions { group_count: 1, ..Default::default() };
+    options.container.history_window = Duration::from_secs(86_400);
+    let mut cluster = Cluster::new(1, options);
+    let intact = cluster.write(&[FIRST], 1);
+    let mut disks = cluster.stop_pool();
+    cluster.start_pool(disks.clone());
+    let (discarded_epoch, _) = cluster.write(&[FIRST], 2);
+    cluster.stop_pool();
+    for _ in 0..RESTART_COUNT {
+        cluster.start_pool(disks);
+        call_until_answered(&mut cluster, FIRST, &build_read(LATEST)).unwrap();
+        disks = cluster.stop_pool();
+    }
+    cluster.start_pool(disks);
+    let result = call_until_answered(&mut cluster, FIRST, &build_read(ReadEpoch::Issued(discarded_epoch)));
+    assert!(matches!(result, Err(Error::EpochReclaimed { .. })), "{result:?}");
+    assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(intact.0)), Ok(Some(intact)));
+}
+
+#[test]
 fn reads_in_a_gap_ask_only_the_issuer_and_only_once() {
     let mut cluster = start_cluster(1, None);
     let version = cluster.write(&[FIRST], 1);

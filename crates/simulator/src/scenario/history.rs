@@ -75,9 +75,10 @@ impl History {
         groups.iter().filter_map(|group| self.acknowledged_epochs.get(group)).copied().max().unwrap_or_default()
     }
 
+    /// Counts only the epochs that `group` has issued. Another group can decide a shared write while this one is stopped.
     pub fn has_acknowledged_write(&self, group: GroupId, epochs: Range<Epoch>) -> bool {
         let mut writes = self.writes.iter().filter(|write| write.groups.contains(&group));
-        writes.any(|write| matches!(write.outcome, Outcome::Acknowledged(epoch) if epochs.contains(&epoch)))
+        writes.any(|write| matches!(write.outcome, Outcome::Acknowledged(epoch) if epochs.contains(&epoch) && epoch.get_group() == group))
     }
 
     pub fn begin_write(&mut self, updates: Vec<Update>, groups: Vec<GroupId>, fence_token: Option<u64>) -> WriteId {

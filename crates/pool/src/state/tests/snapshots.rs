@@ -2,6 +2,8 @@
 
 use epochstore_protocol::{CatalogClass, CheckpointId, Claims, LeaseKey, Role, RunMarker, SnapshotKind};
 
+mod retention;
+
 use super::*;
 use crate::view::{Publication, View};
 

@@ -161,12 +161,16 @@ pub(super) async fn run_final_operations(world: &Rc<World>, pool: &Pool) -> Resu
 
 /// Checks that a call that began at `start_time` could get `error` under faults, deletions, rollbacks and takeovers.
 fn verify_error(world: &World, error: &Error, start_time: Duration) {
+    let is_readable = |epoch| {
+        let catalog = world.get_cluster().get_pool().get_catalog().clone();
+        catalog.containers.values().any(|record| record.name == RUN_NAME && record.retention.is_readable(epoch))
+    };
     match error {
+        Error::EpochReclaimed { epoch, .. } if !is_readable(*epoch) => {}
         Error::NoSpace(message) if is_refusal_explained(world, message, start_time) => {}
         Error::ConditionFailed(_)
         | Error::Fenced { .. }
         | Error::NotFound(_)
-        | Error::EpochReclaimed { .. }
         | Error::OutcomeUnknown(_)
         | Error::Unavailable(_)
         | Error::DataUnreadable(_) => {}
