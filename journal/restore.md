@@ -48,7 +48,7 @@ Options without a case were compared by reasoning alone.
 | Any unregistered leader marks a cold start | One restarted leader that is elected again would fail attempts. No voter that answers may be registered. |
 
 Two callers could choose an epoch at which all groups were stopped, which then looks discarded. A snapshot proposes the clock, and now
-starts again. A candidate can get the horizon, and is now replaced if its request spanned a start.
+starts again. A candidate could get the horizon, which [no longer happens](bugs/recovery/candidate-in-restart-gap.md).
 
 ## Limits
 
@@ -58,4 +58,4 @@ starts again. A candidate can get the horizon, and is now replaced if its reques
 - A count above 1 is taken for exact unless more writers have closed. If a restore loses exactly the surplus writers, the commit succeeds
   (`restore_drops_uncounted_writer`). The marker detected that if the restore copied files. Refusing it needs the failure of every
   shared attempt after a power loss.
-- A group keeps 4,096 gaps, and reads in older ones without verification.
+- A group keeps [every gap](bugs/recovery/dropped-restart-gaps.md), at 20 bytes each.

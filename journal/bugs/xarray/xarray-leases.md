@@ -19,5 +19,7 @@ pool service per Dask task.
 makes that step's reads fail. Unpickling waits up to 5 s for the pool. A checkpoint is unprotected between the end of the
 original and the unpickling. One ordinary lease in 2^32 acts as a range lease.
 
+**Since 0.7.0** a [range](../../bounded-leases.md) has a lower end, survives deletions, and is used above four steps.
+
 **Tests.** Cases `xarray_parallel_open_unprotected` and `xarray_long_run_unprotected`;
 `test_one_range_lease_protects_all_steps`.
