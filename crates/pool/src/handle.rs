@@ -75,7 +75,7 @@ impl PoolNodeOptions {
 /// One server's part of the pool service. Its methods work on any runtime. Dropping the last clone stops it.
 #[derive(Clone)]
 pub struct PoolNode {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     control: Arc<ControlThread>,
 }
 

@@ -4,6 +4,10 @@
 //! catalog current, probes other servers, and forwards requests to the pool service's leader. Five of the nodes are
 //! also Raft voters, which replicate a [`PoolState`]; the others hold no Raft state at all.
 
+// The unit tests share `tests/nodes/cluster.rs`.
+#[cfg(test)]
+extern crate self as epochstore_pool;
+
 mod access_lease;
 mod coalescer;
 mod datagram;

@@ -115,6 +115,8 @@ impl PeerHealth {
 pub(super) struct Network {
     pub connector: Connector,
     pub health: Arc<PeerHealth>,
+    /// Raft names the old leader only in the first campaign of a transfer. Its followers would refuse a repeated one.
+    pub deposed_leader: Arc<Mutex<Option<Vote>>>,
 }
 
 pub(super) struct VoterClient {
@@ -159,9 +161,10 @@ impl RaftNetworkV2<Types> for VoterClient {
 
     async fn vote(
         &mut self,
-        request: VoteRequest<Types>,
+        mut request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        request.leadership_transfer_from = request.leadership_transfer_from.or(*self.network.deposed_leader.lock());
         Ok(self.call_voter(VoterRequest::Vote { request, is_pre_vote: false }).await?)
     }
 

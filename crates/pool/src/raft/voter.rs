@@ -69,11 +69,13 @@ pub(crate) struct Voter {
     pub(super) store: LogStore,
     start_time: Instant,
     /// Unset until a restarted voter has compared its state with the others.
-    raft: OnceLock<Raft>,
+    pub(super) raft: OnceLock<Raft>,
     /// Until its log reaches this id, the voter neither campaigns nor votes for a shorter log.
     pub(super) required_log: Mutex<Option<LogId>>,
     /// A leader that is known to be gone.
     pub(super) failed_leader: watch::Sender<Option<Vote>>,
+    /// The leader whose lease the vote requests of this voter override.
+    pub(super) deposed_leader: Arc<Mutex<Option<Vote>>>,
     /// Whether this process has led or has heard from a leader.
     pub(super) has_seen_leader: AtomicBool,
     /// Whether `pool recover` lets this process start without the servers that do not answer.
@@ -171,6 +173,7 @@ impl Voter {
             raft: OnceLock::new(),
             required_log: Mutex::default(),
             failed_leader: watch::Sender::default(),
+            deposed_leader: Arc::default(),
             has_seen_leader: AtomicBool::new(matches!(kind, StartKind::Learner)),
             is_start_forced: AtomicBool::new(matches!(kind, StartKind::Survivor)),
             wait_cause: Mutex::default(),
@@ -237,7 +240,11 @@ impl Voter {
         }
         let machine = StateMachine::new(node.options.credential.claims.pool, self.store.clone(), node.view.clone())?;
         let health = Arc::new(PeerHealth::default());
-        let network = Network { connector: node.connector.clone(), health: health.clone() };
+        let network = Network {
+            connector: node.connector.clone(),
+            health: health.clone(),
+            deposed_leader: self.deposed_leader.clone(),
+        };
         let raft = Raft::new(self.id, Arc::new(create_config()), network, self.store.clone(), machine.clone()).await;
         let raft = raft.map_err(convert_store_error)?;
         let raft = self.raft.get_or_init(|| raft);
@@ -319,9 +326,14 @@ impl Voter {
     }
 
     fn note_failed_leader(&self, leader: Vote) {
-        if self.store.get_vote() == Some(leader) && *self.failed_leader.borrow() != Some(leader) {
+        if self.awaits_successor(leader) {
             self.failed_leader.send_replace(Some(leader));
         }
+    }
+
+    pub(super) fn awaits_successor(&self, failed_leader: Vote) -> bool {
+        let has_seen_leader = self.has_seen_leader.load(Ordering::Relaxed);
+        election::is_successor_awaited(failed_leader, self.store.get_vote(), has_seen_leader)
     }
 
     pub(super) fn has_required_log(&self) -> bool {
@@ -353,7 +365,10 @@ impl Voter {
                 let raft = get_raft()?;
                 self.has_seen_leader.store(true, Ordering::Relaxed);
                 self.has_recent_append.store(true, Ordering::Relaxed);
-                self.failed_leader.send_if_modified(|leader| leader.take().is_some());
+                // After a campaign, this voter refuses the failed leader, which must then be replaced.
+                if Some(request.vote) >= self.store.get_vote() {
+                    self.failed_leader.send_if_modified(|leader| leader.take().is_some());
+                }
                 encode_reply(&AppendReply::from(raft.append_entries(request).await.map_err(convert_raft_error)?))
             }
             VoterRequest::Vote { request, is_pre_vote } => {
