@@ -13,7 +13,7 @@ use epochstore_protocol::{
     ClockReading, Incarnation, MapVersion, PoolMap, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode,
     define_threshold, encode, get_monotonic_time,
 };
-use epochstore_transport::{confirm_address, resolve_host};
+use epochstore_transport::{confirm_address, is_send_buffer_congested, resolve_host};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -109,6 +109,12 @@ impl DatagramSocket {
             SocketAddr::V6(_) if self.is_ipv4 => None,
             _ => Some(address),
         }
+    }
+
+    /// Returns whether a local queue towards some host threatens the datagrams to all others. Measurements of speed and
+    /// outages then pause: they are most of the traffic, and would take this server's own drops for a fault of its link.
+    pub fn is_congested(&self) -> bool {
+        is_send_buffer_congested(&self.socket)
     }
 
     /// A datagram that cannot be sent counts as lost.
@@ -208,6 +214,11 @@ pub(crate) fn send_datagram(node: &Arc<Node>, address: &str, body: Body) {
 
 /// Never waits: a host name is resolved in the background.
 pub(crate) fn send_to_all<'a>(node: &Arc<Node>, addresses: impl IntoIterator<Item = &'a str>, body: Body) {
+    let is_measurement_answer =
+        matches!(body, Body::Speed(SpeedMessage::Answer { .. }) | Body::Outage(OutageMessage::Answer { .. }));
+    if is_measurement_answer && node.socket.is_congested() {
+        return;
+    }
     let bytes = seal_body(node, body);
     for address in addresses {
         if resolve_and_send(node, address, &bytes).now_or_never().is_none() {

@@ -40,7 +40,8 @@ use crate::link::{CONGESTION_REPORT_LIFETIME, GRANT_AGE_MAX, UNSCHEDULED_BYTES_M
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
 use crate::resolver::refresh_address;
-use crate::socket::{acknowledge_received_bytes, bound_retransmission_timeout, convert_io_error, measure_receive_age};
+use crate::retransmission::RetransmissionBounds;
+use crate::socket::{acknowledge_received_bytes, convert_io_error, measure_receive_age};
 
 /// Further requests on a connection fail with `Error::Unavailable`.
 const OUTSTANDING_REQUEST_COUNT_MAX: usize = 1 << 20;
@@ -94,6 +95,7 @@ struct SiblingState {
     history: Mutex<Option<HistoryStamp>>,
     tunnel_routes: TunnelRoutes,
     congestion_time: Mutex<Option<Instant>>,
+    retransmission_bounds: RetransmissionBounds,
 }
 
 impl SiblingState {
@@ -104,6 +106,7 @@ impl SiblingState {
             history: Mutex::default(),
             tunnel_routes: TunnelRoutes::default(),
             congestion_time: Mutex::default(),
+            retransmission_bounds: RetransmissionBounds::default(),
         })
     }
 }
@@ -442,12 +445,13 @@ impl ConnectionTask {
         }
         let _permits = (OPEN_SOCKETS.add_socket(), LASTING_SOCKETS.add_socket());
         // Boxed, so that an idle connection does not keep the handshake's state.
-        let opened = Box::pin(self.open_stream_or_tunnel()).await;
+        let (start_time, opened) = (Instant::now(), Box::pin(self.open_stream_or_tunnel()).await);
         let (mut stream, proxy) = opened.inspect_err(|_| refresh_address(&self.connection.address))?;
         let (read_half, write_half) = stream.split();
         let (outbox, stream) = (&self.connection.outbox, write_half.as_ref());
         tokio::select! {
             biased;
+            never = self.dialer.siblings.retransmission_bounds.maintain_bounds(stream, start_time.elapsed()) => match never {},
             Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.siblings.pool, None), stream) => Err(error),
             result = outbox.send_frames(stream, |_| (), || async { stream.writable().await.map_err(convert_io_error) }) => result,
             error = self.dialer.siblings.tunnel_routes.wait_for_route_failure(proxy, stream) => Err(error),
@@ -459,6 +463,7 @@ impl ConnectionTask {
         let (address, credential) = (self.connection.address.as_str(), &self.dialer.credential);
         let (mut stream, connect_time) =
             connect_address(proxy_address.unwrap_or(address), credential.claims.role, size).await?;
+        self.dialer.siblings.retransmission_bounds.prepare_handshake(&stream);
         if proxy_address.is_none() {
             let mut requests = self.connection.requests.lock();
             self.record_answer(requests.outstanding.find_first_send_time());
@@ -481,7 +486,6 @@ impl ConnectionTask {
             *history = stamp.max(*history);
         }
         crate::dial::record_handshake(connect_time.elapsed());
-        bound_retransmission_timeout(&stream, connect_time.elapsed());
         self.dialer.siblings.is_credential_verified.store(true, Ordering::Relaxed);
         let routes = &self.dialer.siblings.tunnel_routes;
         let is_echo_useful = !self.dialer.is_any_server_accepted && !self.dialer.is_host_congested();

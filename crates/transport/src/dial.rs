@@ -29,7 +29,7 @@ const ADDRESS_INTERVAL: Duration = Duration::from_millis(150);
 const HINT_TIMEOUT: Duration = Duration::from_millis(3500);
 /// A server's connection fails, and the next message replaces it, once sent bytes are unacknowledged for this long.
 /// Notifications have no replies, so nothing else would notice.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
+pub(crate) const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Fits the smallest MTU of IPv6. The handshake announces it, so it limits both directions.
 const SMALL_SEGMENT_BYTES: u32 = 1220;

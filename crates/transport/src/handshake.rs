@@ -4,7 +4,7 @@
 //! client -> server   Hello: identity, client nonce, history stamp, tunnel address
 //! server -> client   Challenge: server nonce, endpoint, history stamp, HMAC(secret, ServerProof, transcript),
 //!                    signature of the transcript
-//! client -> server   HMAC(secret, ClientProof, transcript), followed at once by requests
+//! client -> server   server nonce, HMAC(secret, ClientProof, transcript), followed at once by requests
 //! ```
 //!
 //! The transcript is the wire version, the identity, both nonces and stamps and the endpoint, so a proof is useless on
@@ -151,7 +151,7 @@ pub(crate) async fn authenticate_server(
     let history = challenge.history?;
     // A connection is opened for a request, so the proof shares a TCP segment and the server's wakeup with that.
     let proof = credential.secret.compute_tag(Purpose::ClientProof, &transcript);
-    write_message(stream, FrameKind::Handshake, &proof, SendFlags::MORE).await.map(|()| history)
+    write_message(stream, FrameKind::Handshake, &(challenge.nonce, proof), SendFlags::MORE).await.map(|()| history)
 }
 
 /// Runs the server's side of the handshake, and tells a client that fails it why. Also returns the tunnel address.
@@ -188,7 +188,11 @@ async fn challenge_client(
     let signature = (!is_server).then(|| ServerSignature::sign_transcript(signing_key, &transcript));
     let challenge = Challenge { nonce, endpoint, history, proof, signature };
     write_message(stream, FrameKind::Handshake, &challenge, SendFlags::empty()).await?;
-    let proof: Proof = read_message(stream, CLIENT_FRAME_BYTES_MAX).await?;
+    let (answered_nonce, proof): (Nonce, Proof) = read_message(stream, CLIENT_FRAME_BYTES_MAX).await?;
+    // With SYN cookies, a delayed copy of `hello` opens a connection again after its handshake has timed out.
+    if answered_nonce != nonce {
+        return Err(Error::Unavailable("the handshake answers the challenge of an earlier connection".into()));
+    }
     if !secret.verify_tag(Purpose::ClientProof, &transcript, &proof) {
         return Err(create_proof_error(&hello.identity));
     }

@@ -23,6 +23,7 @@ mod pool_file;
 mod reader;
 mod resolver;
 mod responder;
+mod retransmission;
 mod server;
 mod signature;
 mod socket;
@@ -46,6 +47,6 @@ pub use resolver::{
 };
 pub use responder::{ReplyObserver, Responder};
 pub use server::{Service, serve};
-pub use socket::{LARGE_PACKET_BYTES, bind_datagram_socket, bind_listener, configure_stream};
+pub use socket::{LARGE_PACKET_BYTES, bind_datagram_socket, bind_listener, configure_stream, is_send_buffer_congested};
 pub use thread::{create_thread_builder, get_thread_stack_bytes};
 pub use unread_payload::UnreadPayload;

@@ -41,7 +41,7 @@ use crate::handshake::{Endpoint, HANDSHAKE_TIMEOUT, authenticate_client};
 use crate::link::{Link, TrafficClass};
 use crate::reader::FrameReader;
 use crate::responder::ReplyChannel;
-use crate::socket::bound_retransmission_timeout;
+use crate::retransmission::RetransmissionBounds;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
@@ -63,6 +63,7 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
         clients: PeerClass::new(open_file_limit - open_file_limit / 8, TrafficClass::Client),
         servers: PeerClass::new(open_file_limit, TrafficClass::Maintenance),
         link: Arc::default(),
+        retransmission_bounds: RetransmissionBounds::default(),
     });
     server.service.attach_link(server.link.clone());
     tokio::select! {
@@ -86,6 +87,7 @@ struct Server<S> {
     clients: PeerClass,
     servers: PeerClass,
     link: Arc<Link>,
+    retransmission_bounds: RetransmissionBounds,
 }
 
 /// Closes a connection's outbox. Queued replies reference the channel, so they must be removed to free it.
@@ -144,12 +146,11 @@ impl<S: Service> Server<S> {
         let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
             Ok((identity, Some(address))) => Box::pin(self.serve_tunnel(&mut stream, identity, &address)).await,
             Ok((identity, None)) => {
-                bound_retransmission_timeout(&stream, accept_time.elapsed());
                 // The loss is polled first, so that no reply from after it reaches the client.
                 tokio::select! {
                     biased;
                     _ = accepted_loss.next(), if identity.claims.role != Role::Server => Ok(()),
-                    result = self.serve_connection(&mut stream, peer, identity) => result,
+                    result = self.serve_connection(&mut stream, peer, identity, accept_time.elapsed()) => result,
                 }
             }
             Err(error) => Err(error),
@@ -165,6 +166,7 @@ impl<S: Service> Server<S> {
         stream: &mut TcpStream,
         _permit: OwnedSemaphorePermit,
     ) -> Result<(Identity, Option<String>)> {
+        self.retransmission_bounds.prepare_handshake(stream);
         let endpoint = Endpoint::new(stream, self.service.get_advertised_address(), self.listen_time)?;
         let handshake = self.handshakes.wait_for_peer(
             || 1,
@@ -174,7 +176,13 @@ impl<S: Service> Server<S> {
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timeout_error)?
     }
 
-    async fn serve_connection(&self, stream: &mut TcpStream, peer: SocketAddr, identity: Identity) -> Result<()> {
+    async fn serve_connection(
+        &self,
+        stream: &mut TcpStream,
+        peer: SocketAddr,
+        identity: Identity,
+        handshake_duration: Duration,
+    ) -> Result<()> {
         let class = if identity.claims.role == Role::Server { &self.servers } else { &self.clients };
         let guard = ChannelGuard(ReplyChannel::new(
             identity.claims,
@@ -200,6 +208,7 @@ impl<S: Service> Server<S> {
         // The reader is polled first, so that the replies to a batch of requests leave in one system call.
         let Err(error) = tokio::select! {
             biased;
+            never = self.retransmission_bounds.maintain_bounds(stream, handshake_duration) => match never {},
             result = connection.receive_requests(reader) => result,
             result = &mut writer => return result,
             Some(result) = liveness.next() => result,

@@ -11,6 +11,9 @@ use super::reports::send_flapping_report;
 use crate::datagram::{Body, send_datagram};
 use crate::node::Node;
 
+/// The delay of a round while the socket is congested.
+const CONGESTION_DELAY: Duration = Duration::from_millis(100);
+
 pub(crate) async fn monitor_outages(node: Arc<Node>) -> Result<()> {
     loop {
         match run_round(&node) {
@@ -22,6 +25,9 @@ pub(crate) async fn monitor_outages(node: Arc<Node>) -> Result<()> {
 
 /// Returns the time until the next round, if one is needed.
 fn run_round(node: &Arc<Node>) -> Option<Duration> {
+    if node.socket.is_congested() {
+        return Some(CONGESTION_DELAY);
+    }
     let (map, instance, delays) = (node.view.get_map()?, node.view.get_instance()?, &node.detector.delays);
     let (units, rng) = (delays.get_units(&map), &mut rand::rng());
     let OutageOutput { messages, is_report_due, interval } =

@@ -153,6 +153,9 @@ async fn hold_evidence(
 
 fn send_batches(node: &Arc<Node>, plan: ProbePlan) {
     for (peer, address) in choose_fast_peers(node, plan.peer_count) {
+        if node.socket.is_congested() {
+            return;
+        }
         let batch_id = node.speed.state.lock().begin_batch(node.speed.get_time(), peer, plan.batch_length);
         for index in 0..plan.batch_length {
             let probe = SpeedMessage::Probe { batch_id, index, has_suspicion: plan.has_suspicion() };

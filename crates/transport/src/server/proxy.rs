@@ -1,7 +1,7 @@
 //! Carries the tunnel of a client that cannot connect to another server.
 
 use epochstore_protocol::{Error, Result};
-use tokio::io::{BufReader, copy_buf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::TcpStream;
 
 use super::{Server, Service};
@@ -24,9 +24,16 @@ impl<S: Service> Server<S> {
             return Err(Error::PermissionDenied(format!("a tunnel to {address:?}, which is no reachable server")));
         }
         let _permits = (self.clients.admit_connection()?, self.clients.admit_connection()?, OPEN_SOCKETS.add_socket());
-        let (mut server, _) = connect_address(address, identity.claims.role, PacketSize::Full)
-            .await
-            .inspect_err(|_| refresh_address(address))?;
+        let mut early_bytes = Vec::new();
+        let mut limited_client = (&mut *client).take(BUFFER_BYTES as u64);
+        let (mut server, _) = tokio::select! {
+            result = connect_address(address, identity.claims.role, PacketSize::Full) => {
+                result.inspect_err(|_| refresh_address(address))?
+            }
+            // A client sends only its `Hello` before the server answers. Once it has left, the connect would only add load.
+            result = limited_client.read_to_end(&mut early_bytes) => return result.map(drop).map_err(convert_io_error),
+        };
+        server.write_all(&early_bytes).await.map_err(convert_io_error)?;
         let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
         let copy_bytes =
             async |reader, mut writer| copy_buf(&mut BufReader::with_capacity(BUFFER_BYTES, reader), &mut writer).await;

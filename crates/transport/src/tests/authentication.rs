@@ -114,22 +114,28 @@ async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
         let challenge: Challenge = read_message(&mut upstream, FrameKind::Handshake).await;
         let challenge = encode_frame(FrameKind::Handshake, &challenge, &[]);
         downstream.write_all(&challenge).await.unwrap();
-        let proof: [u8; 32] = read_message(&mut downstream, FrameKind::Handshake).await;
-        [hello, challenge, encode_frame(FrameKind::Handshake, &proof, &[])]
+        let proof: ([u8; 16], [u8; 32]) = read_message(&mut downstream, FrameKind::Handshake).await;
+        ([hello, challenge, encode_frame(FrameKind::Handshake, &proof, &[])], proof)
     };
     // The age of the connection is not under test.
     let connect_time = std::time::Instant::now() + Duration::from_secs(3600);
-    let (result, frames) = tokio::join!(
+    let (result, (frames, (nonce, proof))) = tokio::join!(
         authenticate_server(&mut client, &credential, Destination::new(proxy_address), connect_time, None),
         record_handshake
     );
     result.unwrap();
     assert!(!frames.concat().windows(8).any(|window| window == &credential.secret.0[..8]));
 
-    let mut replay = TcpStream::connect(&server.address).await.unwrap();
-    replay.write_all(&[&frames[0][..], &frames[2]].concat()).await.unwrap();
-    read_message::<Challenge>(&mut replay, FrameKind::Handshake).await.2.unwrap();
-    assert_contains(read_message::<Error>(&mut replay, FrameKind::Refusal).await, "does not match");
+    // Delayed packets repeat the whole frame, whereas an attacker would insert the new nonce.
+    for (is_nonce_replaced, expected) in [(false, "challenge of an earlier connection"), (true, "does not match")] {
+        let mut replay = TcpStream::connect(&server.address).await.unwrap();
+        replay.write_all(&frames[0]).await.unwrap();
+        let (new_nonce, _, history, ..) = read_message::<Challenge>(&mut replay, FrameKind::Handshake).await;
+        history.unwrap();
+        let answer = (if is_nonce_replaced { new_nonce } else { nonce }, proof);
+        replay.write_all(&encode_frame(FrameKind::Handshake, &answer, &[])).await.unwrap();
+        assert_contains(read_message::<Error>(&mut replay, FrameKind::Refusal).await, expected);
+    }
 }
 
 #[tokio::test]
