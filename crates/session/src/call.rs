@@ -71,7 +71,7 @@ impl Call {
             Ok(_) => session.shared.watchdog.record_progress(),
             Err(Error::Disconnected { .. }) => session.report_unreachable(self.instance, true),
             Err(Error::StaleMap { current }) if *current > session.shared.maps.get_version() => {
-                session.request_map(*current);
+                session.handle_stale_map(self.instance.server, *current);
             }
             Err(Error::GroupNotReady { .. } | Error::Unavailable(_) | Error::Io(_)) => {
                 session.request_map(MapVersion(0));

@@ -1,15 +1,19 @@
-//! Detects a newer map that the contact does not have.
+//! Fetches maps over the data connections, where the contact does not deliver them.
 //!
 //! A contact that is cut off from the pool service answers every poll with its old map, and a leader on its side of the
 //! partition holds requests without being silent. So while a request is overdue, the session also asks random servers
 //! for their map version. It uses the data connections, because a busy session has those already.
 //! While other requests succeed, the delay is almost certainly load, and checks are rare.
+//!
+//! A new contact costs three round trips, which take long on an overloaded host. So the session also asks a server that has
+//! refused its map, if the contact is late.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::{MapVersion, Request, Response};
-use epochstore_transport::{Payload, Reply};
+use epochstore_protocol::{MapVersion, Request, ServerId};
+use epochstore_transport::Payload;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Session;
 use crate::ids::draw_random_number;
@@ -22,7 +26,10 @@ const OVERDUE_DURATION: Duration = Duration::from_millis(1200);
 const CHECK_INTERVAL_TICK_COUNT: u64 = 16;
 /// While the link of this host is congested, the checks of all its processes would take much of it.
 const CONGESTED_CHECK_INTERVAL_TICK_COUNT: u64 = 4 * CHECK_INTERVAL_TICK_COUNT;
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the contact has to deliver a map that a refusal has named.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A request is checked at this interval for whether it is still needed. One refusal per interval causes a request.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct MapCheck {
@@ -30,6 +37,8 @@ pub(crate) struct MapCheck {
     is_requested: AtomicBool,
     /// The count of consecutive ticks with `is_requested`.
     overdue_tick_count: AtomicU64,
+    /// When a refusal last scheduled a request, and the version that it named.
+    last_refusal: parking_lot::Mutex<Option<(Instant, MapVersion)>>,
 }
 
 impl MapCheck {
@@ -53,7 +62,7 @@ impl MapCheck {
 }
 
 impl Session {
-    /// Asks a random server for its map version if a check is due, and makes the poller fetch a newer one.
+    /// Asks a random server for its map if a check is due.
     pub(crate) fn check_map_version(&self) {
         let is_stalled = self.shared.watchdog.get_stall_duration(Duration::ZERO) >= SUSPICION_TIMEOUT;
         if !self.shared.watchdog.map_check.finish_tick(is_stalled, self.shared.control_connector.is_host_congested()) {
@@ -63,17 +72,42 @@ impl Session {
         let map = placement.get_map();
         let (first, second) = map.servers.split_at(draw_random_number() as usize % map.servers.len().max(1));
         let Some(entry) = second.iter().chain(first).find(|entry| entry.is_reachable()) else { return };
-        let request = Request::GetMap { known_version: map.version, minimum_version: MapVersion(0) };
-        let reply = self.shared.data_connections.main.send_request(&entry.address, &request, Payload::new());
+        self.shared.runtime.spawn(self.clone().fetch_map_from(entry.address.clone(), map.version));
+    }
+
+    /// Makes the poller fetch `version`, which `server` has named in a refusal, and asks that server if the poller is late.
+    pub(crate) fn handle_stale_map(&self, server: ServerId, version: MapVersion) {
+        self.request_map(version);
+        let mut last_refusal = self.shared.watchdog.map_check.last_refusal.lock();
+        let is_pending =
+            |(time, named): (Instant, _)| time.elapsed() < REQUEST_INTERVAL && named > self.shared.maps.get_version();
+        if self.shared.maps.is_following_server() || last_refusal.is_some_and(is_pending) {
+            return;
+        }
+        *last_refusal = Some((Instant::now(), version));
         let session = self.clone();
         self.shared.runtime.spawn(async move {
-            if let Ok(Ok(Reply { response: Response::Map { delta, .. }, .. })) =
-                tokio::time::timeout(CHECK_TIMEOUT, reply).await
-                && delta.version > session.shared.maps.get_version()
-            {
-                session.request_map(delta.version);
+            sleep(CONTACT_TIMEOUT).await;
+            let map = session.get_placement().get_map().clone();
+            if let Some(entry) = map.get_server(server).filter(|_| map.version < version) {
+                session.fetch_map_from(entry.address.clone(), map.version).await;
             }
         });
+    }
+
+    /// Installs the map of the server at `address`, unless the session meanwhile gets another one or becomes idle.
+    async fn fetch_map_from(self, address: String, known_version: MapVersion) {
+        let request = Request::GetMap { known_version, minimum_version: MapVersion(0) };
+        let mut reply = self.shared.data_connections.main.send_request(&address, &request, Payload::new());
+        let start_time = Instant::now();
+        while start_time.elapsed() < self.shared.options.timeout && self.shared.maps.get_version() == known_version {
+            match timeout(REQUEST_INTERVAL, &mut reply).await {
+                // After an error, the operations that still wait cause another request.
+                Ok(Ok(reply)) => return drop(self.handle_map_reply(None, reply).await),
+                Err(_) if self.shared.watchdog.is_active() => {}
+                _ => return,
+            }
+        }
     }
 }
 

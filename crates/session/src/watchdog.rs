@@ -74,6 +74,11 @@ impl Watchdog {
         }
     }
 
+    /// Returns whether any operation is under way.
+    pub fn is_active(&self) -> bool {
+        self.activity_count.load(Ordering::SeqCst) > 0
+    }
+
     pub fn get_lagging_servers(&self) -> LaggingServers {
         self.lagging_servers.read().clone()
     }
