@@ -135,6 +135,13 @@ impl Activation {
                 return self.begin_seal(replicas, context);
             }
         }
+        if matches!(self.step, Step::Seal(_)) {
+            // The wait for a slow replica may have ended.
+            self.try_adoption(replicas, context);
+            if !matches!(self.step, Step::Seal(_)) {
+                return;
+            }
+        }
         self.send_requests(true, context);
     }
 
@@ -252,7 +259,7 @@ impl Activation {
         if let Some(comparison) = self.plan_comparison(replicas, context) {
             return self.enter_step(Step::Compare(comparison), context);
         }
-        let mut adoption = Adoption::new(self.group, self.refused_end);
+        let mut adoption = Adoption::new(self.group, context.now.monotonic, self.refused_end);
         let own_end = find_log(replicas, self.get_predecessor_id()).map(|replica| replica.get_log_end());
         adoption.add_answer(context.options.instance, own_end);
         self.step = Step::Seal(adoption);

@@ -1,7 +1,8 @@
 //! Which sealed replica's log a failover may adopt.
 //!
 //! A committed record is on every replica, so any replica that has not restarted will do. A restarted one may have an
-//! old disk, so it takes the longest log of at least two, and of all that the map expects to answer. Those can all be
+//! old disk, so it takes the longest log of at least two, and of all that the map expects to answer. A slow replica
+//! that is silent counts as down, because a late server is marked slow where it cannot be marked down. Those logs can all be
 //! old, which is beyond the failure model. But leaders report their position to the pool service, and a snapshot is
 //! recorded only after every group has logged its epoch. A log that ends below either is provably old, and is refused.
 //!
@@ -13,6 +14,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_protocol::{
     AcceptedLoss, ContainerRecord, Epoch, GroupConfiguration, GroupId, LogPositionReport, ServerId, ServerInstance,
@@ -21,6 +23,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::entry::LogPosition;
+
+/// How long adoption waits for a slow replica. The detector marks a silent server down sooner.
+const SLOW_REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The end of a sealed replica's log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,6 +68,8 @@ pub(crate) struct Sources {
 #[derive(Default)]
 pub(crate) struct Adoption {
     group: GroupId,
+    /// When this host began to seal the predecessor.
+    start_time: Duration,
     /// The answering instance, and its log unless that is missing or corrupt.
     answers: BTreeMap<ServerId, (ServerInstance, Option<LogEnd>)>,
     /// The last position that a leader has reported. `None` until the pool service has answered.
@@ -82,8 +89,8 @@ pub(crate) struct Adoption {
 }
 
 impl Adoption {
-    pub fn new(group: GroupId, refused_end: Option<(LogPosition, Epoch)>) -> Self {
-        Self { group, refused_end, ..Self::default() }
+    pub fn new(group: GroupId, start_time: Duration, refused_end: Option<(LogPosition, Epoch)>) -> Self {
+        Self { group, start_time, refused_end, ..Self::default() }
     }
 
     pub fn add_answer(&mut self, sender: ServerInstance, end: Option<LogEnd>) {
@@ -123,7 +130,12 @@ impl Adoption {
         let is_awaited = |replica: &ServerInstance| {
             !self.has_answer(replica.server) && context.get_reachable_instance(replica.server).is_some()
         };
-        if predecessor.replicas.iter().any(is_awaited) {
+        let can_skip_slow = logs.len() >= 2
+            && iter_states().next().is_some()
+            && self.accepted_loss.is_none()
+            && context.now.monotonic >= self.start_time + SLOW_REPLICA_TIMEOUT;
+        let is_skipped = |replica: &ServerInstance| can_skip_slow && context.is_slow(replica.server);
+        if predecessor.replicas.iter().any(|replica| is_awaited(replica) && !is_skipped(replica)) {
             return None;
         }
         if logs.len() < 2 || iter_states().next().is_none() {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, Redundancy, ReplicaKey,
-    ReplicaWrite, Result, RetentionPressure, Rope, ServerId, ServerInstance, UsageLevels, encode,
+    ReplicaWrite, Result, RetentionPressure, Rope, ServerId, ServerInstance, ServerState, UsageLevels, encode,
 };
 
 use crate::entry::LogPosition;
@@ -133,6 +133,12 @@ impl Context {
     pub fn limit_redundancy(&self, group: GroupId, redundancy: Redundancy) -> Redundancy {
         let layout = self.get_placement(group).map(|placement| placement.get_layout(group));
         layout.map_or(redundancy.limit_data_count(1), |layout| layout.limit_redundancy(redundancy))
+    }
+
+    /// Returns whether the map says that `server` is too slow for an index role.
+    pub fn is_slow(&self, server: ServerId) -> bool {
+        let entry = self.placement.as_ref().and_then(|placement| placement.get_map().get_server(server));
+        entry.is_some_and(|entry| entry.state == ServerState::Slow)
     }
 
     /// Returns the current instance of `server` if the map expects it to answer.
