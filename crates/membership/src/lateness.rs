@@ -161,31 +161,42 @@ fn list_prompt_witnesses(
 /// Returns the new states of those `late_servers` that the leader avoids, within the budget of failure units.
 ///
 /// The fragments of a `Down` server count as lost. So a server becomes `Slow` instead, if a stripe could otherwise have
-/// more down holders than parities.
+/// more down holders than parities. An excluded server counts as down until it is among `unused_servers`.
 pub fn choose_late_states(
     map: &PoolMap,
     units: &FailureUnits,
     late_servers: &[ServerId],
+    unused_servers: &BTreeSet<ServerId>,
 ) -> Vec<(ServerId, ServerState)> {
     let (mut unit_sizes, mut down_counts) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
-    for (server, entry) in map.iter_servers() {
-        let is_down = entry.state == ServerState::Down && entry.has_started();
+    let mut remaining_units = BTreeSet::new();
+    for (server, entry) in map.iter_servers().filter(|(_, entry)| entry.has_started()) {
+        let is_down = match entry.state {
+            ServerState::Excluded => !unused_servers.contains(&server),
+            state => state == ServerState::Down,
+        };
         if is_down || entry.is_reachable() {
             *unit_sizes.entry(units.get_unit(server)).or_default() += 1;
         }
         if is_down {
             *down_counts.entry(units.get_unit(server)).or_default() += 1;
         }
+        if !matches!(entry.state, ServerState::Draining | ServerState::Excluded) {
+            remaining_units.insert(units.get_unit(server));
+        }
     }
     let server_count: usize = unit_sizes.values().sum();
-    // A group's members are spread evenly over the units, or in proportion to their sizes.
-    let count_holders_max = |unit: &ServerId| {
-        MEMBER_COUNT_MAX.div_ceil(unit_sizes.len()).max((MEMBER_COUNT_MAX * unit_sizes[unit]).div_ceil(server_count))
-    };
+    // A group's members are spread evenly over the units, or in proportion to their sizes, or by weight within the table's limit.
+    let table_limit = map.table.as_ref().map_or(0, |table| table.get_domain_limits().member_count_max.into());
+    let common_limit = MEMBER_COUNT_MAX.div_ceil(remaining_units.len().max(1)).max(table_limit);
+    let count_holders_max =
+        |unit: &ServerId| common_limit.max((MEMBER_COUNT_MAX * unit_sizes[unit]).div_ceil(server_count));
     let allowance = (unit_sizes.len() / 3).clamp(PARITY_COUNT_MIN, AVOIDED_UNIT_ALLOWANCE);
     let avoided_count_max = allowance.max(unit_sizes.len() / AVOIDED_UNIT_FRACTION_DIVISOR);
     let reachable = late_servers.iter().filter_map(|&server| {
-        map.get_server(server).filter(|entry| entry.is_reachable()).map(|entry| (server, entry.state))
+        map.get_server(server)
+            .filter(|entry| entry.is_reachable() && entry.has_started())
+            .map(|entry| (server, entry.state))
     });
     let slow = reachable.clone().filter(|(_, state)| *state == ServerState::Slow);
     let slow_units = slow.map(|(server, _)| units.get_unit(server));
@@ -262,7 +273,7 @@ mod tests {
     /// Returns the servers that become down, and those that become slow.
     fn choose_states(map: &PoolMap, late_servers: &[u32]) -> [Vec<u32>; 2] {
         let late_servers = Vec::from_iter(late_servers.iter().copied().map(ServerId));
-        let states = choose_late_states(map, &FailureUnits::new(map), &late_servers);
+        let states = choose_late_states(map, &FailureUnits::new(map), &late_servers, &BTreeSet::new());
         [ServerState::Down, ServerState::Slow]
             .map(|expected| states.iter().filter(|(_, state)| *state == expected).map(|(server, _)| server.0).collect())
     }
@@ -285,6 +296,23 @@ mod tests {
         assert_eq!(choose_states(&build_map(36, 18), &[0, 18, 1, 19, 2]), [vec![0, 18, 1, 19], vec![2]]);
         assert_eq!(choose_states(&build_map(12, 3), &[0, 3, 6, 9]), [vec![0, 3], vec![6, 9]]);
         assert_eq!(choose_states(&build_map(8, 8), &[0, 1, 2]), [vec![0, 1], vec![]]);
+    }
+
+    #[test]
+    fn excluded_server_counts_as_down_until_it_is_unused() {
+        let mut map = build_map(18, 9);
+        map.servers[1].state = ServerState::Excluded;
+        assert_eq!(choose_states(&map, &[0, 9]), [vec![0], vec![9]]);
+        let late_servers = [0, 9].map(ServerId);
+        let states = choose_late_states(&map, &FailureUnits::new(&map), &late_servers, &[ServerId(1)].into());
+        assert_eq!(states, late_servers.map(|server| (server, ServerState::Down)));
+    }
+
+    #[test]
+    fn drained_domains_raise_the_holders_of_the_others() {
+        let mut map = build_map(36, 18);
+        [17, 35].into_iter().for_each(|index| map.servers[index].state = ServerState::Draining);
+        assert_eq!(choose_states(&map, &[0, 18, 1]), [vec![0, 18], vec![1]]);
     }
 
     #[test]

@@ -64,7 +64,8 @@ impl Leader {
         let Some(own_instance) = node.view.get_instance() else { return };
         let current = late_instances.into_iter().filter(|&late| map.get_instance(late.server) == Some(late));
         let late_servers = Vec::from_iter(current.map(|late| late.server));
-        let states = choose_late_states(&map, &node.detector.delays.get_units(&map), &late_servers);
+        let unused_servers = self.machine.read_state(crate::PoolState::list_unused_servers);
+        let states = choose_late_states(&map, &node.detector.delays.get_units(&map), &late_servers, &unused_servers);
         let apply_state = async |(server, state)| match map.get_instance(server) {
             Some(late) if state == ServerState::Slow => self.mark_late_server_slow(node, late).await,
             Some(late) if self.is_exclusion_allowed(node, server) => {

@@ -293,7 +293,9 @@ impl Pool {
         let servers = match server.id == self.leader {
             // The simulation has no slow state, so it marks those servers down too.
             true => Vec::from_iter(
-                choose_late_states(&self.map, &self.units, &output.late_servers).into_iter().map(|(late, _)| late),
+                choose_late_states(&self.map, &self.units, &output.late_servers, &Default::default())
+                    .into_iter()
+                    .map(|(late, _)| late),
             ),
             false => output.late_servers,
         };
