@@ -21,6 +21,11 @@ use crate::{Error, Pool, Result};
 /// How long a new quota waits for a server that the map lists as reachable.
 const DISTRIBUTION_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A recovery probes the first addresses of the pool file this far apart, and then all others.
+const CONTACT_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const DELAYED_CONTACT_COUNT: u32 = 10;
+/// Stays below the usual limit of open files.
+const CONTACT_PROBE_COUNT_MAX: usize = 512;
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 fn store_catalog(connector: &Connector, address: &str) -> ReplyFuture {
@@ -81,8 +86,19 @@ impl Pool {
         let request = Request::Pool(PoolRequest::Recover { lost_servers, is_loss_accepted });
         let connector = Connector::for_any_server(pool_file.credential.clone());
         let mut cause = "all are declared lost".to_owned();
-        for address in contacts {
-            match connector.send_request(address, &request, Payload::new()).await.map_err(Error::from) {
+        // Each silent address takes 20 s. So harmless requests search in parallel, and only one recovery runs at a time.
+        let probe_contact = async |(index, address): (u32, _)| {
+            tokio::time::sleep(CONTACT_PROBE_INTERVAL * index.min(DELAYED_CONTACT_COUNT)).await;
+            (address, connector.send_request(address, &Request::GetStatus, Payload::new()).await)
+        };
+        let probes = Vec::from_iter((0..).zip(contacts.into_iter().map(String::as_str)).map(probe_contact));
+        let mut probes = futures::stream::iter(probes).buffer_unordered(CONTACT_PROBE_COUNT_MAX);
+        while let Some((address, probe)) = probes.next().await {
+            let result = match probe {
+                Err(epochstore_protocol::Error::Disconnected { .. }) => probe,
+                _ => connector.send_request(address, &request, Payload::new()).await,
+            };
+            match result.map_err(Error::from) {
                 Err(error @ Error::Unavailable(_)) => cause = error.to_string(),
                 result => return result.map(drop),
             }

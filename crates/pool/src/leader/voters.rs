@@ -7,13 +7,16 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{PoolMap, Result, ServerId, VOTER_COUNT};
+use epochstore_protocol::{PoolMap, Result, ServerId, ServerState, VOTER_COUNT};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Leader;
+use crate::detector::is_answering_pings;
 use crate::message::PeerRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::raft::{VoterHost, VoterId, convert_raft_error};
@@ -23,6 +26,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The further delay after a check that found five healthy voters. A new map or a lost voter ends it.
 const HEALTHY_CHECK_DELAY: Duration = Duration::from_secs(4);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the first learner waits for the others. It would discard its state after 2 s without a membership.
+const JOIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Upper bound of one attempt, which can otherwise wait forever for a quorum.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
@@ -97,7 +102,12 @@ impl Leader {
         }
         let mut servers: Vec<_> = healthy.iter().map(|(_, host)| host.server).collect();
         let is_eligible = |server| is_forming || map.get_server(server).is_some_and(|entry| entry.state.is_up());
-        let has_failed = |server| attempt_times.contains_key(&server) || map.is_slow(server);
+        let has_failed = |server| {
+            let entry = map.get_server(server);
+            let is_absent =
+                entry.is_none_or(|it| it.state == ServerState::Excluded || it.has_started() && !it.state.is_up());
+            attempt_times.contains_key(&server) || map.is_slow(server) || is_absent
+        };
         if healthy.len() >= VOTER_COUNT {
             let is_available = |server| is_eligible(server) && !has_failed(server);
             let slow_voter = servers.iter().position(|&server| map.is_slow(server));
@@ -111,12 +121,7 @@ impl Leader {
                 return self.transfer_leadership(*healthy[0].0).await.map(|()| false);
             }
         }
-        while servers.len() < VOTER_COUNT
-            && let Some(server) = choose_voter_host(&map, &servers, is_eligible, has_failed)
-        {
-            servers.push(server);
-        }
-        let candidates = &servers[healthy.len()..];
+        let candidates = &choose_candidates(node, &map, &servers, is_eligible, has_failed).await;
         if candidates.is_empty() {
             return Ok(false);
         }
@@ -134,7 +139,7 @@ impl Leader {
         Ok(false)
     }
 
-    /// Returns those of `candidates` that have joined and caught up, or an error if none has joined.
+    /// Returns those of `candidates` that have joined and caught up, or an error if none has.
     async fn add_learners(
         &self,
         node: &Arc<Node>,
@@ -149,18 +154,33 @@ impl Leader {
             let id: VoterId = node.call_server(&address, request, JOIN_TIMEOUT).await?;
             Ok((id, VoterHost { server, address }))
         };
-        let results: Vec<Result<_>> = join_all(candidates.iter().copied().map(join_server)).await;
-        let learners: BTreeMap<_, _> = results.iter().flatten().cloned().collect();
+        let mut joins = FuturesUnordered::from_iter(candidates.iter().copied().map(join_server));
+        let (mut learners, mut last_error, mut deadline) = (BTreeMap::new(), None, Instant::now() + 2 * JOIN_TIMEOUT);
+        while let Ok(Some(result)) = timeout_at(deadline, joins.next()).await {
+            match result {
+                Ok((id, host)) => {
+                    learners.insert(id, host);
+                    deadline = deadline.min(Instant::now() + JOIN_STRAGGLER_TIMEOUT);
+                }
+                Err(error) => last_error = Some(error),
+            }
+        }
         if learners.is_empty() {
-            return results.into_iter().collect();
+            return Err(last_error.unwrap_or_else(|| convert_raft_error("no candidate has joined")));
         }
         self.change_voters(ChangeMembers::AddNodes(learners.clone())).await?;
         let required_log = *self.get_membership().log_id();
-        let have_caught_up = |metrics: &openraft::RaftMetrics<_>| {
-            let get_matched = |id| metrics.replication.as_ref().and_then(|matched| *matched.get(id)?);
-            learners.keys().all(|id| get_matched(id) >= required_log)
+        let has_caught_up = |metrics: &openraft::RaftMetrics<_>, id: &VoterId| {
+            metrics.replication.as_ref().and_then(|matched| *matched.get(id)?) >= required_log
         };
-        self.raft.wait(Some(CATCH_UP_TIMEOUT)).metrics(have_caught_up, "learners").await.map_err(convert_raft_error)?;
+        let have_caught_up = |metrics: &openraft::RaftMetrics<_>| learners.keys().all(|id| has_caught_up(metrics, id));
+        if let Err(error) = self.raft.wait(Some(CATCH_UP_TIMEOUT)).metrics(have_caught_up, "learners").await {
+            let metrics = self.raft.metrics().borrow_watched().clone();
+            learners.retain(|id, _| has_caught_up(&metrics, id));
+            if learners.is_empty() {
+                return Err(convert_raft_error(error));
+            }
+        }
         Ok(learners)
     }
 
@@ -171,6 +191,39 @@ impl Leader {
     async fn change_voters(&self, change: ChangeMembers<VoterId, VoterHost>) -> Result<()> {
         self.raft.change_membership(change, false).await.map(drop).map_err(convert_raft_error)
     }
+}
+
+/// Returns the servers that complete `voters`. Those that answer no ping come last: before the registrations of a new or
+/// recovered pool, the map does not show which servers run.
+async fn choose_candidates(
+    node: &Arc<Node>,
+    map: &PoolMap,
+    voters: &[ServerId],
+    is_eligible: impl Fn(ServerId) -> bool,
+    has_failed: impl Fn(ServerId) -> bool,
+) -> Vec<ServerId> {
+    let choose_servers = |silent: &BTreeSet<ServerId>| {
+        let (mut servers, is_answering) = (voters.to_vec(), |server| is_eligible(server) && !silent.contains(&server));
+        while servers.len() < VOTER_COUNT
+            && let Some(server) = choose_voter_host(map, &servers, is_answering, &has_failed)
+                .or_else(|| choose_voter_host(map, &servers, &is_eligible, &has_failed))
+        {
+            servers.push(server);
+        }
+        servers.split_off(voters.len())
+    };
+    let candidates = choose_servers(&BTreeSet::new());
+    if list_silent_servers(node, map, candidates.clone()).await.is_empty() {
+        return candidates;
+    }
+    let eligible = map.iter_servers().map(|(server, _)| server).filter(|&server| is_eligible(server)).collect();
+    choose_servers(&list_silent_servers(node, map, eligible).await)
+}
+
+async fn list_silent_servers(node: &Arc<Node>, map: &PoolMap, servers: Vec<ServerId>) -> BTreeSet<ServerId> {
+    let pings = servers.iter().map(|server| is_answering_pings(node, &map.servers[server.0 as usize].address));
+    let answers = join_all(Vec::from_iter(pings)).await;
+    servers.into_iter().zip(answers).filter(|(_, has_answered)| !has_answered).map(|(server, _)| server).collect()
 }
 
 fn count_voters_in_domain(map: &PoolMap, voters: &[ServerId], server: ServerId) -> usize {
