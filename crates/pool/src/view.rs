@@ -196,6 +196,9 @@ impl Publication {
                 versions.catalog
             )));
         }
+        // A map from a branch that this history lacks would be passed on without its proof. The next fetch brings both.
+        let has_new_catalog = new_version.is_some_and(|version| version > versions.catalog);
+        new_map.take_if(|_| !has_new_catalog && history.begins_after(origin.map_branch, versions.catalog));
         if let Some((map, stamp)) = new_map {
             (self.map, self.stamp) = (Some(Arc::new(map)), stamp);
             self.origin = Origin { catalog_entry: self.origin.catalog_entry, ..origin };
@@ -364,7 +367,7 @@ impl View {
 
 #[cfg(test)]
 mod tests {
-    use epochstore_protocol::{Incarnation, PoolId, PoolParameters, ServerEntry, ServerState};
+    use epochstore_protocol::{Incarnation, NewServer, PoolId, PoolParameters, PoolRequest, ServerEntry, ServerState};
 
     use super::*;
 
@@ -396,6 +399,29 @@ mod tests {
             view.get_leader().unwrap().lineage
         });
         assert_eq!(lineages, [8, 7, 7]);
+    }
+
+    #[test]
+    fn relay_installs_no_map_without_its_branch() {
+        let mut state = crate::PoolState::new(PoolId(1));
+        state.begin_branch(5);
+        let make_server = |index| NewServer { address: format!("host-{index}:1"), fault_domain: String::new() };
+        let request = PoolRequest::Format { servers: (0..5).map(make_server).collect(), group_count: 1 };
+        state.execute_request(std::time::Duration::ZERO, &request).unwrap();
+        let mut publish = |branch, map_version| {
+            state.begin_branch(branch);
+            let catalog = state.get_versioned_catalog().clone();
+            let origin = Origin { map_branch: branch, ..Origin::default() };
+            Publication { catalog, origin, ..make_publication(7, [1, 1, map_version]) }
+        };
+        let (old, first, second) = (publish(5, 1), publish(6, 2), publish(6, 3));
+        let (relay, peer) = (View::new(old), View::new(first.clone()));
+        // The relay has missed the first catalog version of the new leader.
+        relay.apply_update(second.compute_update(Versions { map: MapVersion(1), ..first.get_versions() })).unwrap();
+        let update = relay.get_state().publication.compute_update(peer.get_versions());
+        peer.apply_update(update).unwrap();
+        relay.apply_update(second.compute_update(relay.get_versions())).unwrap();
+        assert_eq!(relay.get_versions(), second.get_versions());
     }
 
     #[test]

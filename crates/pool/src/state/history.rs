@@ -86,6 +86,12 @@ impl History {
         is_same_branch(self.find_branch(|branch| branch.base_catalog_version < version), id)
     }
 
+    /// Returns whether the branch `id` begins after `version`, so that a catalog of that version does not know it.
+    pub fn begins_after(&self, id: BranchId, version: CatalogVersion) -> bool {
+        id != UNKNOWN_BRANCH
+            && self.branches.iter().find(|branch| branch.id == id).is_some_and(|it| it.base_catalog_version >= version)
+    }
+
     fn find_branch(&self, has_begun: impl Fn(&Branch) -> bool) -> Option<BranchId> {
         self.branches.iter().rfind(|branch| has_begun(branch)).map(|branch| branch.id)
     }
