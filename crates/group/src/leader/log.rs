@@ -65,6 +65,8 @@ struct Backup {
     progress: BackupProgress,
     /// A probe round, and the last record that was sent before it. If the answer lacks that record, it was lost.
     loss_check: Option<(u64, LogPosition)>,
+    /// What it had received at the last retransmission.
+    retransmission_base: Option<LogPosition>,
     acknowledgment_time: Duration,
 }
 
@@ -91,7 +93,13 @@ impl ReplicatedLog {
             group: replica.state.group,
             configuration: replica.configuration.id,
             backups: backups
-                .map(|&instance| Backup { instance, progress, loss_check: None, acknowledgment_time: Duration::ZERO })
+                .map(|&instance| Backup {
+                    instance,
+                    progress,
+                    loss_check: None,
+                    retransmission_base: None,
+                    acknowledgment_time: Duration::ZERO,
+                })
                 .collect(),
             last_position: position,
             open_buffer: Vec::new(),
@@ -215,14 +223,21 @@ impl ReplicatedLog {
         progress.usage_levels = reported.usage_levels;
         let Some((_, sent_position)) = backup.loss_check.take_if(|(round, _)| *round <= progress.round) else { return };
         let is_lost = |batch: &&LogBatch| batch.position > progress.received && batch.position <= sent_position;
-        let mut sent_bytes = 0;
-        for batch in self.batches.iter().filter(is_lost) {
+        let (mut lost_batches, mut sent_bytes) = (self.batches.iter().filter(is_lost), 0);
+        for batch in &mut lost_batches {
             context.count_rare_event("lost record sent again");
             context.send_encoded(sender.server, self.group, batch.message.clone());
             sent_bytes += batch.message.len();
             if RETRANSMISSION_BYTES_MAX.is_exceeded_by(sent_bytes) {
                 break;
             }
+        }
+        let has_advanced = backup.retransmission_base.replace(progress.received) != Some(progress.received);
+        // The answer to the next probe asks for the rest, so the round trip sets the pace instead of `PROBE_INTERVAL`.
+        if lost_batches.next().is_some() && has_advanced {
+            self.round += 1;
+            backup.loss_check = Some((self.round, self.last_position));
+            self.list_lagging_servers().for_each(|server| self.send_probe(server, context));
         }
     }
 

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use epochstore_group::Event;
-use epochstore_pool::LossScope;
-use epochstore_protocol::{Epoch, Error, GroupRequest, Mutation, PoolReply, PoolRequest, ReadEpoch, ServerId};
+use epochstore_pool::{LossScope, MembershipChange};
+use epochstore_protocol::{
+    CommitPart, Epoch, Error, GroupRequest, Mutation, PoolReply, PoolRequest, ReadEpoch, ServerId, ServerState, Value,
+    ValueData,
+};
 use epochstore_simulator::{CONTAINER, Cluster, Disk};
 
 use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, Version, build_read, get_epoch};
@@ -492,4 +495,42 @@ fn a_backup_that_applied_part_of_a_malformed_record_is_installed_again() {
     others.iter().for_each(|server| cluster.crash_server(*server));
     cluster.mark_down(&others);
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn a_restart_does_not_wait_for_a_silent_slow_replica() {
+    let mut cluster = Cluster::start(1);
+    let (_, version) = lose_power_after_two_writes(&mut cluster);
+    let late = cluster.get_replicas(FIRST)[3];
+    cluster.isolate_server(late);
+    cluster.start_servers(&cluster.list_servers());
+    cluster.run_for(Duration::from_secs(5));
+    assert_waiting_for(&mut cluster, &[late]);
+    let change = MembershipChange::MarkSlow(cluster.get_instance(late), ServerState::Slow);
+    cluster.update_pool(|pool, _| pool.change_membership(&[change]));
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn a_backup_gets_all_lost_records_after_one_probe_interval() {
+    let mut cluster = Cluster::start(1);
+    cluster.write(&[FIRST], 1);
+    let replicas = cluster.get_replicas(FIRST);
+    cluster.cut_links.insert((replicas[0], replicas[1]));
+    let value = Value { data: ValueData::Inline(vec![1; 1000].into()), checksum: 0 };
+    let mut submit_record = || {
+        let mutations = vec![Mutation::PutValue { key: KEY, value: value.clone() }; 800];
+        let part = CommitPart { group: FIRST, stripes: Vec::new(), writes: vec![mutations] };
+        let commit = cluster.build_commit_from_parts(vec![part]);
+        let token = cluster.submit_commit(&commit);
+        cluster.run_for(Duration::from_millis(3));
+        token
+    };
+    // Several times the bytes that one answer retransmits.
+    let tokens = Vec::from_iter((0..24).map(|_| submit_record()));
+    cluster.cut_links.clear();
+    let start = cluster.now;
+    tokens.into_iter().for_each(|token| drop(cluster.wait_for_reply(token).unwrap()));
+    assert!(cluster.now - start <= Duration::from_millis(300), "{:?}", cluster.now - start);
 }

@@ -104,6 +104,7 @@ impl OpenAttempt<'_> {
     /// which must either fail or give a complete checkpoint.
     async fn write_variables(&self, has_incremental_variable: bool) -> Result<bool> {
         let Job { world, processes, .. } = self.job;
+        let is_fault_phase = world.is_fault_phase.get();
         let register = |rank: usize| processes[rank].run_operation(self.writers[rank].announce_puts());
         join_all((1..RANK_COUNT).map(register)).await.into_iter().collect::<Result<()>>()?;
         let write_rank = async |rank: usize| {
@@ -119,7 +120,8 @@ impl OpenAttempt<'_> {
             self.write_blocks(rank, &names, rank, is_finished).await.map(|()| is_finished)
         };
         let results = join_all((0..RANK_COUNT).map(write_rank)).await;
-        results[0].clone()?;
+        // Without faults, no rank may fail.
+        results.iter().take(if is_fault_phase { 1 } else { RANK_COUNT }).try_for_each(|it| it.clone().map(drop))?;
         if results.iter().any(|result| *result != Ok(true)) {
             world.count_event("commit after the failure of a rank");
             return Ok(false);
