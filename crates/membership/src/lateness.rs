@@ -221,6 +221,7 @@ pub fn choose_late_states(
 
 #[cfg(test)]
 mod tests {
+    use epochstore_protocol::{DomainLimits, TableChange};
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
@@ -306,6 +307,15 @@ mod tests {
         let late_servers = [0, 9].map(ServerId);
         let states = choose_late_states(&map, &FailureUnits::new(&map), &late_servers, &[ServerId(1)].into());
         assert_eq!(states, late_servers.map(|server| (server, ServerState::Down)));
+    }
+
+    #[test]
+    fn limit_of_a_weighted_table_raises_the_holders_per_domain() {
+        let mut map = build_map(36, 18);
+        assert_eq!(choose_states(&map, &[0, 18, 1]), [vec![0, 18, 1], vec![]]);
+        let domain_limits = DomainLimits { member_count_max: 2, replica_count_max: 1 };
+        map.change_table(&TableChange { map_version: map.version, domain_limits, rows: Vec::new() }).unwrap();
+        assert_eq!(choose_states(&map, &[0, 18, 1]), [vec![0, 18], vec![1]]);
     }
 
     #[test]

@@ -293,7 +293,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
                 }
                 probe.acknowledgment_count.send_modify(|count| *count = count.saturating_add(1));
             } else {
-                detector::record_round_acknowledgment(node, nonce);
+                detector::record_round_acknowledgment(node, &sender, nonce);
             }
             detector::check_incarnation(node, &sender, incarnation);
         }

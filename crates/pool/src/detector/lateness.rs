@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochstore_membership::{LATENESS_ROUND_INTERVAL, LatenessOutput};
 use epochstore_protocol::{Result, ServerId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::datagram::send_ping;
 use crate::node::Node;
@@ -49,6 +49,9 @@ pub(super) fn record_late_report(node: &Node, suspect: ServerId) {
 }
 
 /// Handles an acknowledgment whose `nonce` belongs to no `Probe`.
-pub(crate) fn record_round_acknowledgment(node: &Node, nonce: u64) {
+pub(crate) fn record_round_acknowledgment(node: &Node, sender: &str, nonce: u64) {
+    if node.voter.get_voter().is_some() {
+        node.detector.late_answer_times.lock().insert(sender.to_owned(), Instant::now());
+    }
     node.detector.lateness.lock().record_acknowledgment((node.process_token ^ nonce) as usize);
 }

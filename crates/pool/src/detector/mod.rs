@@ -53,6 +53,8 @@ const LEADER_PROBE_TICK_COUNT: u64 = 8;
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// A server without state forgets a leader hint that is not repeated within this time.
 const LEADER_HINT_LIFETIME: Duration = Duration::from_secs(3);
+/// A confirmation pings for longer than this, so a running server has an answer within it.
+const LATE_ANSWER_LIFETIME: Duration = Duration::from_secs(3);
 /// The minimum time between two service checks of one suspect.
 const REPEAT_DELAY: Duration = Duration::from_millis(500);
 
@@ -87,6 +89,8 @@ pub(crate) struct Detector {
     lateness_wakeup: Notify,
     /// When each server last sent a `Heartbeat` to this one.
     heartbeat_times: Mutex<HashMap<ServerId, Instant>>,
+    /// When each address last answered this voter's round, or a probe that had ended.
+    late_answer_times: Mutex<HashMap<String, Instant>>,
     /// Each running confirmation of a failure holds a clone.
     confirmation_token: Arc<()>,
     /// The last leader whose silence this voter has confirmed, with its silent siblings, and when.
@@ -104,6 +108,11 @@ impl Detector {
     /// Returns whether this server may ask for readmission.
     pub fn is_link_stable(&self) -> bool {
         self.outages.lock().is_link_stable(self.delays.get_time())
+    }
+
+    /// Returns whether answers from `address` still arrive, however late they are.
+    pub fn is_answering_late(&self, address: &str) -> bool {
+        self.late_answer_times.lock().get(address).is_some_and(|time| time.elapsed() < LATE_ANSWER_LIFETIME)
     }
 
     pub fn record_leader_hint(&self) {

@@ -48,6 +48,12 @@ impl Leader {
             let _confirmation = confirmation;
             let mut failed_servers = self.find_failed_servers(&node, report).await.unwrap_or_default();
             failed_servers.retain(|&failed| node.view.get_reachable_address(failed).is_some());
+            // A late server is slow because stripes need its fragments. That still holds once its delay exceeds every timeout.
+            failed_servers.retain(|failed| {
+                let late_slow = self.find_late_slow_server(&node, failed.server);
+                failure_kind != FailureKind::Silent
+                    || late_slow.is_none_or(|(_, address)| !node.detector.is_answering_late(&address))
+            });
             if failed_servers.is_empty() {
                 drop(unit_confirmation);
                 return sleep(REPORT_LIFETIME).await;
