@@ -58,6 +58,5 @@ window's start and the stop, and 2.9 s at its end. An unannounced stop of anothe
 
 ## Limits
 
-- The groups of a `Recovered` server keep up to 18 more members, until it fails or is reintegrated. Then the fragments on its substitutes move.
+- The groups of a `Recovered` server keep up to 18 more members, until it fails or is reintegrated. Then the fragments on its substitutes move. [One rule](stripe-placement-rule.md) decides which may stay until then.
 - A server that returns after the end of its window gets a copy of what was written meanwhile, as after any failure.
-- The tolerances in `status` describe the present. While the rack still runs, they do not anticipate its stop.
