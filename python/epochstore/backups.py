@@ -22,7 +22,7 @@ class Backup(NamedTuple):
     base_number: int | None
     """The backup whose state it changes, or `None` for a full backup."""
     state: str
-    """`"complete"`, `"incomplete"`, or `"pruned"` if one of its checkpoints is gone."""
+    """`"complete"`, `"incomplete"`, `"pruned"` if its checkpoints were removed, or `"damaged"`."""
     byte_count: int | None
     """Its size without its checkpoints, or `None` while it is incomplete."""
     checkpoint_steps: list[int]

@@ -13,14 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::buffers::BufferPool;
 use crate::file::{
-    FileReader, FileSummary, FileWriter, PARTIAL_INFIX, Record, convert_io_error, reject_file, sync_directory,
+    FileReader, FileSummary, FileWriter, Record, convert_io_error, read_archive_id, reject_file, sync_ancestors,
+    sync_directory,
 };
+use crate::names::{HEADER_NAME, MANIFEST_NAME, format_data_name, is_final_name, list_names, parse_partial_name};
 use crate::pipeline::run_blocking;
 use crate::{Part, Pipeline, RecordStream};
 
-const HEADER_NAME: &str = "header";
-const MANIFEST_NAME: &str = "manifest";
-const DATA_PREFIX: &str = "data-";
 /// The indexes in the prefixes of the files that are not data files.
 const HEADER_INDEX: u32 = u32::MAX;
 const MANIFEST_INDEX: u32 = u32::MAX - 1;
@@ -62,20 +61,18 @@ impl fmt::Display for ArchiveId {
     }
 }
 
-fn format_data_name(index: u32) -> String {
-    format!("{DATA_PREFIX}{index:06}")
-}
-
-fn list_names(directory: &Path) -> Result<BTreeSet<String>> {
-    let convert_entry = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-    let names = fs::read_dir(directory).and_then(|entries| entries.map(|entry| entry.map(convert_entry)).collect());
-    names.map_err(|error| convert_io_error("list", directory, error))
-}
-
 /// Removes what killed writers have left of the files that satisfy `is_selected`. Another process may do the same.
 fn remove_partial_files(directory: &Path, names: &BTreeSet<String>, is_selected: impl Fn(&str) -> bool) {
-    for name in names.iter().filter(|name| name.split_once(PARTIAL_INFIX).is_some_and(|(name, _)| is_selected(name))) {
+    for name in names.iter().filter(|name| parse_partial_name(name).is_some_and(&is_selected)) {
         let _ = fs::remove_file(directory.join(name));
+    }
+}
+
+/// Returns whether `directory` was empty.
+fn remove_empty_directory(directory: &Path) -> Result<bool> {
+    match fs::remove_dir(directory) {
+        Err(error) if error.kind() == std::io::ErrorKind::DirectoryNotEmpty => Ok(false),
+        result => result.map(|()| true).map_err(|error| convert_io_error("remove", directory, error)),
     }
 }
 
@@ -104,15 +101,14 @@ impl Archive {
             fs::create_dir_all(&directory).map_err(|error| convert_io_error("create", &directory, error))?;
             let names = list_names(&directory)?;
             if !names.contains(HEADER_NAME) {
-                let is_own = |name: &str| {
-                    [HEADER_NAME, MANIFEST_NAME, DATA_PREFIX, "lost+found"].iter().any(|own| name.starts_with(own))
-                };
-                if let Some(name) = names.iter().find(|name| !is_own(name)) {
-                    return Err(Error::AlreadyExists(format!(
-                        "{directory:?} is not an archive, and contains {name:?}; choose a new or an empty directory"
-                    )));
+                for name in names.iter().filter(|name| *name != "lost+found" && parse_partial_name(name).is_none()) {
+                    if !is_final_name(name) || read_archive_id(&directory.join(name))? != Some(header.id) {
+                        return Err(Error::AlreadyExists(format!(
+                            "{directory:?} is not an archive, and contains {name:?}; choose a new or an empty directory"
+                        )));
+                    }
                 }
-                sync_directory(&directory.join(".."))?;
+                sync_ancestors(&directory)?;
                 let writer = FileWriter::create(&directory, HEADER_NAME, header.id, HEADER_INDEX)?;
                 write_value(writer, &(&header, draw_random_id()?), false)?;
             }
@@ -128,6 +124,17 @@ impl Archive {
                 )));
             }
             Ok(archive)
+        })
+        .await
+    }
+
+    /// Stores the header of an archive that has lost it, or whose header is damaged.
+    pub async fn replace_header(directory: &Path, header: ArchiveHeader, instance_id: u64) -> Result<Self> {
+        let directory = directory.to_owned();
+        run_blocking(move || {
+            let writer = FileWriter::create(&directory, HEADER_NAME, header.id, HEADER_INDEX)?;
+            write_value(writer, &(&header, instance_id), true)?;
+            Self::read_header(&directory)
         })
         .await
     }
@@ -173,14 +180,41 @@ impl Archive {
         Ok(list_names(directory)?.contains(MANIFEST_NAME))
     }
 
-    /// Removes an archive. After a failure, what remains is incomplete. The call blocks.
-    pub fn remove(directory: &Path) -> Result<()> {
-        if Self::has_manifest(directory)? {
-            let path = directory.join(MANIFEST_NAME);
-            fs::remove_file(&path).map_err(|error| convert_io_error("remove", &path, error))?;
+    /// Returns whether `path` is a file, or a directory with files of which none has a name that an archive uses.
+    pub fn is_foreign(path: &Path) -> Result<bool> {
+        let is_own = |name: &String| is_final_name(name) || parse_partial_name(name).is_some();
+        Ok(!path.is_dir() || list_names(path).map(|names| !names.is_empty() && !names.iter().any(is_own))?)
+    }
+
+    /// Removes a directory that has nothing but the partial header of a killed writer, and returns whether it has.
+    pub fn remove_unstarted(directory: &Path) -> Result<bool> {
+        let names = list_names(directory)?;
+        if !names.iter().all(|name| parse_partial_name(name) == Some(HEADER_NAME)) {
+            return Ok(false);
+        }
+        remove_partial_files(directory, &names, |_| true);
+        remove_empty_directory(directory)
+    }
+
+    /// Removes the files that the header names, and the directory unless it has others. After a failure, what remains is an
+    /// incomplete archive. The call blocks.
+    pub fn remove(&self) -> Result<()> {
+        let (directory, names) = (&self.directory, list_names(&self.directory)?);
+        let data_names = Vec::from_iter((0..self.header.file_count).map(format_data_name));
+        remove_partial_files(directory, &names, |_| true);
+        // The header is the proof of ownership that a repetition needs.
+        for step in [vec![MANIFEST_NAME.to_owned()], data_names, vec![HEADER_NAME.to_owned()]] {
+            for path in step.iter().filter(|name| names.contains(*name)).map(|name| directory.join(name)) {
+                fs::remove_file(&path).map_err(|error| convert_io_error("remove", &path, error))?;
+            }
             sync_directory(directory)?;
         }
-        fs::remove_dir_all(directory).map_err(|error| convert_io_error("remove", directory, error))
+        remove_empty_directory(directory).map(drop)
+    }
+
+    /// Returns the directory.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
     }
 
     /// Excludes other callers until the result is dropped or this process ends, if the file system has locks.
@@ -192,6 +226,11 @@ impl Archive {
         match file.try_lock() {
             Err(fs::TryLockError::WouldBlock) => {
                 Err(Error::ConditionFailed(format!("another process is changing {:?}", self.directory)))
+            }
+            Err(fs::TryLockError::Error(error))
+                if !matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EOPNOTSUPP | libc::ENOLCK)) =>
+            {
+                Err(convert_io_error("lock", &path, error))
             }
             Ok(()) | Err(fs::TryLockError::Error(_)) => Ok(file),
         }

@@ -3,7 +3,7 @@
 use std::fs::{File, OpenOptions, Permissions};
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use tempfile::NamedTempFile;
 
 use crate::ArchiveId;
 use crate::buffers::BufferPool;
+use crate::names::{PARTIAL_INFIX, PARTIAL_SUFFIX_LENGTH};
 
 const MAGIC: [u8; 8] = *b"EPOCHARC";
 const FORMAT_VERSION: u32 = 1;
@@ -27,8 +28,6 @@ const TRAILER_BYTES: usize = 16;
 pub const RECORD_BYTES_MAX: usize = 256 << 20;
 /// A writer starts the device's writes after this many bytes, so that its final `fsync` has little left to do.
 const WRITEBACK_BYTES: u64 = 4 << 20;
-/// Separates a file's name from the random suffix that it has until it is durable.
-pub(crate) const PARTIAL_INFIX: &str = ".partial-";
 
 /// The unit of an archive's contents.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -107,11 +106,47 @@ pub fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).map_err(|error| convert_io_error("sync", path, error))
 }
 
+/// Makes the path of a directory durable. Any process, also a killed one, may have created its ancestors.
+pub(crate) fn sync_ancestors(directory: &Path) -> Result<()> {
+    let path = directory.canonicalize().map_err(|error| convert_io_error("resolve", directory, error))?;
+    let get_device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+    // A mount point, and an ancestor that this user may not read, existed before.
+    for ancestor in path.ancestors().skip(1).take_while(|ancestor| get_device(ancestor) == get_device(&path)) {
+        match File::open(ancestor).and_then(|ancestor| ancestor.sync_all()) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            result => result.map_err(|error| convert_io_error("sync", ancestor, error))?,
+        }
+    }
+    Ok(())
+}
+
+/// Returns the archive that the prefix of a file names, or `None` if it is not an archive's file.
+pub(crate) fn read_archive_id(path: &Path) -> Result<Option<ArchiveId>> {
+    let (mut prefix, convert_error) = ([0; PREFIX_BYTES], |error| convert_io_error("read", path, error));
+    let metadata = path.symlink_metadata().map_err(convert_error)?;
+    if !metadata.is_file() || metadata.len() < PREFIX_BYTES as u64 {
+        return Ok(None);
+    }
+    open_without_following(path).and_then(|mut file| file.read_exact(&mut prefix)).map_err(convert_error)?;
+    Ok(prefix.starts_with(&MAGIC).then(|| ArchiveId(*prefix.last_chunk().expect("the id ends it"))))
+}
+
+fn open_without_following(path: &Path) -> io::Result<File> {
+    let open = |flags| OpenOptions::new().read(true).custom_flags(libc::O_NOFOLLOW | flags).open(path);
+    // Without `O_NONBLOCK`, the open of a FIFO would wait for a writer.
+    match open(libc::O_NONBLOCK) {
+        // A file server has a lease on this regular file.
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => open(0),
+        result => result,
+    }
+}
+
 impl FileWriter {
     pub(crate) fn create(directory: &Path, name: &str, archive: ArchiveId, index: u32) -> Result<Self> {
         let (path, prefix) = (directory.join(name), encode_prefix(archive, index));
         let mut file = tempfile::Builder::new()
             .prefix(&format!("{name}{PARTIAL_INFIX}"))
+            .rand_bytes(PARTIAL_SUFFIX_LENGTH)
             .permissions(Permissions::from_mode(0o666))
             .tempfile_in(directory)
             .map_err(|error| convert_io_error("create", &path, error))?;
@@ -189,9 +224,7 @@ fn write_slices(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> io::Result<(
 impl FileReader {
     /// Checks the prefix and the trailer. It follows no symbolic link, so that nothing outside the archive is read.
     pub(crate) fn open(path: PathBuf, expected_archive: Option<ArchiveId>, index: u32) -> Result<Self> {
-        // Without `O_NONBLOCK`, the open of a FIFO would wait for a writer.
-        let mut file = match OpenOptions::new().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(&path)
-        {
+        let mut file = match open_without_following(&path) {
             Err(error) if error.raw_os_error() == Some(libc::ELOOP) => {
                 return Err(reject_file(&path, "is a symbolic link"));
             }

@@ -8,6 +8,7 @@
 //! | module | job |
 //! |---|---|
 //! | `file` | the format of one file |
+//! | `names` | tells an archive's files from others |
 //! | `directory` | the header, the data files and the manifest |
 //! | `part` | the count of files, and their division among processes |
 //! | `plan` | the division of records among files |
@@ -18,6 +19,7 @@
 mod buffers;
 mod directory;
 mod file;
+mod names;
 mod part;
 mod pipeline;
 mod plan;

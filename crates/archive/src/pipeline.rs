@@ -157,16 +157,31 @@ fn read_batch(reader: &mut FileReader, buffers: &BufferPool) -> Result<Vec<(Reco
 impl RecordStream {
     /// Spawns `consume` for each record. It succeeds only if all records have been produced and consumed.
     pub async fn consume_records<F: Future<Output = Result<()>> + Send + 'static>(
-        mut self,
+        self,
         consume: impl Fn(Record) -> F,
     ) -> Result<()> {
+        self.prepare_and_consume_records((), |(), record| std::future::ready(Ok(((), consume(record))))).await
+    }
+
+    /// Awaits `prepare` for one record after another, and spawns the future that it returns. Each call gets the state that
+    /// the one before has returned, and the last state is the result.
+    pub async fn prepare_and_consume_records<S, P, F>(
+        mut self,
+        mut state: S,
+        prepare: impl Fn(S, Record) -> P,
+    ) -> Result<S>
+    where
+        P: Future<Output = Result<(S, F)>>,
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
         let (mut tasks, mut is_receiving) = (JoinSet::new(), true);
         while is_receiving || !tasks.is_empty() {
             tokio::select! {
                 Some(result) = tasks.join_next() => unwrap_task_result(result)?,
                 received = self.receiver.recv(), if is_receiving => match received {
                     Some((record, receipt)) => {
-                        let future = consume(record.wait_for_record().await?);
+                        let future;
+                        (state, future) = prepare(state, record.wait_for_record().await?).await?;
                         tasks.spawn(async move { future.await.map(|()| receipt.record_completion()) });
                     }
                     None => {
@@ -176,7 +191,7 @@ impl RecordStream {
                 },
             }
         }
-        Ok(())
+        Ok(state)
     }
 
     /// Returns the next records, or `None` if all have been produced.

@@ -19,6 +19,8 @@ const CLEAR_LINE: &str = "\r\x1b[K";
 pub struct Progress {
     start_time: OnceLock<Instant>,
     total_bytes: AtomicU64,
+    /// An estimate of the final `total_bytes`.
+    expected_bytes: AtomicU64,
     transferred_bytes: AtomicU64,
 }
 
@@ -27,6 +29,12 @@ impl Progress {
     pub fn add_total_bytes(&self, byte_count: u64) {
         self.start_time.get_or_init(Instant::now);
         self.total_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    /// Announces the sum of the calls of [`Self::add_total_bytes`] that will follow.
+    pub fn expect_bytes(&self, byte_count: u64) {
+        self.expected_bytes
+            .store(self.total_bytes.load(Ordering::Relaxed).saturating_add(byte_count), Ordering::Relaxed);
     }
 
     pub(crate) fn add_transferred_bytes(&self, byte_count: u64) {
@@ -76,7 +84,11 @@ impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(start_time) = self.start_time.get() else { return formatter.write_str("preparing the transfer") };
         let transferred_bytes = self.get_transferred_bytes();
-        let total_bytes = self.total_bytes.load(Ordering::Relaxed).max(transferred_bytes);
+        let total_bytes = self
+            .total_bytes
+            .load(Ordering::Relaxed)
+            .max(self.expected_bytes.load(Ordering::Relaxed))
+            .max(transferred_bytes);
         let bytes_per_second = (transferred_bytes as f64 / start_time.elapsed().as_secs_f64()) as u64;
         let [transferred, total, rate] = [transferred_bytes, total_bytes, bytes_per_second].map(format_bytes);
         write!(formatter, "{transferred} of {total}, {rate}/s")?;

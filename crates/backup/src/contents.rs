@@ -5,10 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_archive::{ArchiveId, RECORD_BYTES_MAX, Record};
 use epochstore_client::{
-    ContainerOptions, DeltaBatch, DeltaWriter, Epoch, Error, ObjectId, RegionContents, Result, ValueKey,
+    ContainerOptions, DeltaBatch, DeltaWriter, Epoch, Error, ObjectId, PendingChunks, RegionContents, Result, ValueKey,
 };
 use epochstore_files::embed_value_time;
 use epochstore_protocol::{CatalogVersion, CheckpointId, decode, encode_into};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -114,10 +116,22 @@ pub(crate) fn build_record(batch: DeltaBatch, file_tree: ObjectId) -> Result<Rec
     Ok(Record { key: encode_versioned(&RecordKey::Values(keys)), payload })
 }
 
-pub(crate) async fn store_record(writer: &DeltaWriter, record: Record) -> Result<()> {
+/// Takes a file's next record, and returns the future that stores it. `pending` keeps a chunk that the next one may continue.
+pub(crate) async fn prepare_record(
+    writer: DeltaWriter,
+    pending: &mut PendingChunks,
+    record: Record,
+) -> Result<BoxFuture<'static, Result<()>>> {
     let mut payload = record.join_payload();
     match decode_versioned(&record.key)? {
-        RecordKey::Regions(regions) => writer.write_regions(regions, payload).await,
+        RecordKey::Regions(regions) => {
+            let earlier_count = pending.count_chunks();
+            pending.add_regions(regions, payload)?;
+            // The bytes of earlier records are no longer within the pipeline's memory bound, so they must not accumulate.
+            writer.write_chunks(pending.take_complete_chunks(earlier_count)).await?;
+            let chunks = pending.take_complete_chunks(usize::MAX);
+            Ok(async move { writer.write_chunks(chunks).await }.boxed())
+        }
         RecordKey::Values(keys) => {
             let take_value = |(key, length): (ValueKey, Option<u64>)| match length {
                 Some(length) if length > payload.len() as u64 => {
@@ -125,7 +139,8 @@ pub(crate) async fn store_record(writer: &DeltaWriter, record: Record) -> Result
                 }
                 _ => Ok((key, length.map(|length| payload.split_to(length as usize)))),
             };
-            writer.write_values(keys.into_iter().map(take_value).collect::<Result<_>>()?).await
+            let values = keys.into_iter().map(take_value).collect::<Result<_>>()?;
+            Ok(async move { writer.write_values(values).await }.boxed())
         }
     }
 }

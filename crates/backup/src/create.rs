@@ -3,6 +3,7 @@
 //! A backup takes its snapshots, stores its header, writes its files and the archives of its checkpoints, and then its
 //! manifest. The header fixes the contents, so a repetition writes only the files that are missing.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::contents::{BACKUP_KIND, Base, Checkpoint, Description, build_record, encode_versioned};
 use crate::plan::{FilePlan, plan_files};
+use crate::prune::omit_unidentified;
 use crate::set::{Backup, build_transfer_options};
 use crate::snapshots::SetSnapshots;
 use crate::{BackupInfo, BackupSet};
@@ -72,15 +74,18 @@ impl BackupWriter<'_> {
         if Archive::has_manifest(&path)? {
             return Ok(false);
         }
-        if let Some(backup) = self.set.find_backup(number).await? {
-            let (work, snapshots) = (self.list_remaining_work(&backup).await?, self.snapshots.list_snapshots().await?);
-            let is_available = |epoch| snapshots.contains_key(epoch) && self.has_same_history(&backup.description);
-            if work.list_epochs(&backup.description).iter().all(is_available) {
-                self.complete_backup(&backup, work).await?;
-                return Ok(backup.description.base.is_none());
-            }
+        let Some(backup) = omit_unidentified(self.set.open_backup(number, false).await)? else {
+            // Any other directory stays, and the next backup needs `--full`.
+            run_blocking(move || Archive::remove_unstarted(&path)).await?;
+            return Ok(false);
+        };
+        let (work, snapshots) = (self.list_remaining_work(&backup).await?, self.snapshots.list_snapshots().await?);
+        let is_available = |epoch| snapshots.contains_key(epoch) && self.has_same_history(&backup.description);
+        if work.list_epochs(&backup.description).iter().all(is_available) {
+            self.complete_backup(&backup, work).await?;
+            return Ok(backup.description.base.is_none());
         }
-        run_blocking(move || Archive::remove(&path)).await?;
+        run_blocking(move || backup.archive.remove()).await?;
         Ok(false)
     }
 
@@ -115,7 +120,7 @@ impl BackupWriter<'_> {
             time: snapshot.get_creation_time(),
             epoch,
             restored_version,
-            options: self.container.get_options(),
+            options: self.container.fetch_options().await?,
             is_run,
             keep_count: keep_count.map(|stored| stored.value),
             checkpoints,
@@ -163,6 +168,7 @@ impl BackupWriter<'_> {
 
     async fn complete_backup(&self, backup: &Backup, mut work: RemainingWork) -> Result<()> {
         let Backup { archive, description, .. } = backup;
+        self.options.progress.expect_bytes(self.estimate_bytes(description, &work).await?);
         if !work.files.is_empty() {
             let (reader, plans) = (self.open_delta(description).await?, &description.files);
             let write_file =
@@ -211,6 +217,19 @@ impl BackupWriter<'_> {
             future: async move { Ok(build_record(load.await?, file_tree)?) }.boxed(),
         };
         pipeline.load_records(batches.map_ok(build_load).err_into())
+    }
+
+    /// The size of a checkpoint is an estimate, without its incremental variables and strings.
+    async fn estimate_bytes(&self, description: &Description, work: &RemainingWork) -> Result<u64> {
+        let mut byte_count = work.files.iter().map(|&file| description.files[file as usize].byte_count).sum();
+        if work.checkpoints.len() + usize::from(!work.files.is_empty()) > 1 {
+            let serials = BTreeSet::from_iter(work.checkpoints.iter().map(|checkpoint| checkpoint.id.serial));
+            let infos = Run::new_on_static_runtime(self.container.clone()).list_checkpoints_with_sizes().await;
+            // A checkpoint that the set already has may be unreadable.
+            let infos = infos.into_iter().flatten().filter(|info| serials.contains(&info.id));
+            byte_count += infos.filter_map(|info| info.stored_bytes).sum::<u64>();
+        }
+        Ok(byte_count)
     }
 
     fn has_same_history(&self, description: &Description) -> bool {

@@ -7,7 +7,8 @@
 //! | module | job |
 //! |---|---|
 //! | `contents` | the description and the records of a backup |
-//! | `set` | the directory: listing, verification and pruning |
+//! | `set` | the directory: listing and verification |
+//! | `prune` | removes what the last backups do not need |
 //! | `snapshots` | the snapshots that keep the source of a backup |
 //! | `plan` | the division of a delta among files |
 //! | `create` | begins, resumes and completes backups |
@@ -16,6 +17,7 @@
 mod contents;
 mod create;
 mod plan;
+mod prune;
 mod restore;
 mod set;
 mod snapshots;

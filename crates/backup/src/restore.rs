@@ -8,13 +8,15 @@ use std::sync::Arc;
 use epochstore_archive::{ArchiveId, Progress};
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, RUN_OBJECT, SETTINGS_DKEY};
 use epochstore_client::{
-    Container, ContainerOptions, DeltaWriter, Epoch, Error, KeyRange, Pool, ReadPosition, Redundancy, Result, Versioned,
+    Container, ContainerOptions, DeltaWriter, Epoch, Error, KeyRange, PendingChunks, Pool, ReadPosition, Redundancy,
+    Result, Versioned,
 };
 use epochstore_dataset::{RestoreGuard, RestoredIds, Run, TransferOptions};
 use epochstore_protocol::CatalogVersion;
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 
-use crate::contents::{decode_versioned, encode_versioned, store_record};
+use crate::contents::{decode_versioned, encode_versioned, prepare_record};
 use crate::set::{Backup, build_transfer_options};
 use crate::{BackupInfo, BackupSet};
 
@@ -58,6 +60,7 @@ enum Stage {
 pub async fn restore_backup(set: &BackupSet, pool: &Pool, name: &str, options: RestoreOptions) -> Result<BackupInfo> {
     let chain = set.open_restorable_chain(options.number).await?;
     let backup = &chain[chain.len() - 1];
+    options.progress.expect_bytes(set.count_restored_bytes(&chain).await?);
     let container = open_staging_container(pool, name, backup, options.redundancy).await?;
     let restore = Restore { set, container, chain: &chain, backup, options: build_transfer_options(options.progress) };
     match Box::pin(restore.fill_container()).await {
@@ -185,12 +188,13 @@ impl Restore<'_> {
             files.retain(|&file| stored_akeys.binary_search(&format_akey(file).into()).is_err());
             let store_file = |file, pipeline: &_| {
                 let (records, akey) = (archive.read_file(file, pipeline), format_akey(file));
-                let consume = |record| {
-                    let writer = writer.clone();
-                    async move { Ok(store_record(&writer, record).await?) }
+                let prepare = move |mut pending, record| async move {
+                    let store = prepare_record(writer.clone(), &mut pending, record).await?;
+                    Ok((pending, store.err_into()))
                 };
                 async move {
-                    records.consume_records(consume).await?;
+                    let pending = PendingChunks::new(description.base.is_none());
+                    writer.write_chunks(records.prepare_and_consume_records(pending, prepare).await?).await?;
                     Ok(object.put(FILES_DKEY, &akey, "").await.map(drop)?)
                 }
             };

@@ -1,20 +1,22 @@
 //! The directory of a backup set. It contains no paths: every name follows from a number.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_archive::{Archive, ArchiveHeader, ArchiveId, Progress, convert_io_error, run_blocking};
+use epochstore_archive::{Archive, ArchiveHeader, ArchiveId, Progress, convert_io_error};
 use epochstore_client::{Container, Error, Result};
 use epochstore_dataset::{TransferOptions, check_archive, verify_archive};
 use epochstore_protocol::CheckpointId;
 
 use crate::contents::{BACKUP_KIND, Description, RecordKey, SET_KIND, decode_versioned};
+use crate::prune::omit_unidentified;
+use crate::snapshots::SetSnapshots;
 
 const BACKUP_PREFIX: &str = "backup-";
 const CHECKPOINT_PREFIX: &str = "checkpoint-";
@@ -22,8 +24,10 @@ const CHECKPOINT_PREFIX: &str = "checkpoint-";
 /// A directory with the backups of one container.
 pub struct BackupSet {
     directory: PathBuf,
-    /// Has no data files.
-    root: Archive,
+    /// The instance id of `root`, which each backup repeats.
+    id: u64,
+    /// Has no data files. Only a change of the set needs it.
+    root: Result<Archive>,
 }
 
 /// One entry of a set's listing.
@@ -43,7 +47,7 @@ pub struct BackupInfo {
     pub checkpoint_steps: Vec<i64>,
 }
 
-/// What the names in a set show of a backup. Only [`BackupSet::verify_backup`] finds damage.
+/// What the names and the ends of a set's files show of a backup. Only [`BackupSet::verify_backup`] finds all damage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BackupState {
     /// It has no manifest.
@@ -52,6 +56,8 @@ pub enum BackupState {
     Complete,
     /// A later backup may need it as a base, but one of its checkpoints is gone.
     Pruned,
+    /// A file that it needs is missing, truncated or foreign.
+    Damaged,
 }
 
 impl BackupState {
@@ -61,6 +67,7 @@ impl BackupState {
             Self::Incomplete => "incomplete",
             Self::Complete => "complete",
             Self::Pruned => "pruned",
+            Self::Damaged => "damaged",
         }
     }
 }
@@ -81,6 +88,11 @@ impl Backup {
         (0..self.archive.get_header().file_count).collect()
     }
 
+    /// Returns the ids of its checkpoints.
+    pub(crate) fn iter_serials(&self) -> impl Iterator<Item = u64> {
+        self.description.checkpoints.iter().map(|checkpoint| checkpoint.id.serial)
+    }
+
     pub(crate) fn build_info(&self) -> BackupInfo {
         let Description { number, time, base, ref checkpoints, .. } = self.description;
         BackupInfo {
@@ -97,7 +109,21 @@ impl Backup {
 impl BackupSet {
     /// Opens an existing set. It needs no pool.
     pub async fn open(directory: &Path) -> Result<Self> {
-        Ok(Self { directory: directory.to_owned(), root: Archive::open_header(directory, SET_KIND).await? })
+        let (id, root) = match Archive::open_header(directory, SET_KIND).await.map_err(Error::from) {
+            Ok(root) => (root.get_instance_id(), Ok(root)),
+            Err(error @ (Error::NotFound(_) | Error::Corrupt(_))) if directory.is_dir() => {
+                let id = recover_set_id(directory).await?.ok_or(error)?;
+                let remedy = "`backup create` of its container writes it again";
+                (
+                    id,
+                    Err(Error::Corrupt(format!(
+                        "the file \"header\" in {directory:?} is damaged or missing; {remedy}"
+                    ))),
+                )
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Self { directory: directory.to_owned(), id, root })
     }
 
     /// Creates the set of `container` unless it exists, and refuses that of another container.
@@ -110,19 +136,54 @@ impl BackupSet {
             title: format!("the backups of container {} with id {id} in pool {pool}", container.get_name()),
             description: Bytes::new(),
         };
-        Ok(Self { directory: directory.to_owned(), root: Archive::create(directory, header).await? })
+        let root = match Self::open(directory).await {
+            Ok(Self { id, root: Err(_), .. }) => {
+                // The backups do not name their container, but that keeps a snapshot of the last one.
+                if SetSnapshots::new(container, id).list_snapshots().await?.is_empty() {
+                    return Err(Error::Corrupt(format!(
+                        "the file \"header\" in {directory:?} is damaged or missing, and container {:?} has no snapshot of \
+                         these backups; they can be restored, but choose another directory for new ones",
+                        container.get_name()
+                    )));
+                }
+                Archive::replace_header(directory, header, id).await?
+            }
+            _ => Archive::create(directory, header).await?,
+        };
+        Ok(Self { directory: directory.to_owned(), id: root.get_instance_id(), root: Ok(root) })
     }
 
-    /// Lists the backups in ascending order, from their headers and manifests.
+    /// Lists the backups in ascending order, from their headers and manifests, and the ends of their files.
     pub async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
-        let mut infos = Vec::new();
+        let (mut infos, mut intact_ids, mut checkpoint_results) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
         for number in self.list_numbers()? {
             let Some(backup) = self.find_backup(number).await? else { continue };
             let mut info = backup.build_info();
-            if self.is_pruned(&backup) {
-                info.state = BackupState::Pruned;
+            if backup.is_complete {
+                let mut is_intact = backup.description.base.is_none_or(|base| intact_ids.contains(&base.id.0))
+                    && omit_unidentified(backup.archive.check_all_files().await.map_err(Error::from))?.is_some();
+                intact_ids.extend(is_intact.then(|| backup.get_id().0));
+                if is_intact && self.is_pruned(&backup) {
+                    info.state = BackupState::Pruned;
+                } else {
+                    for id in backup.description.checkpoints.iter().map(|checkpoint| checkpoint.id) {
+                        if let Entry::Vacant(entry) = checkpoint_results.entry(id) {
+                            entry.insert(omit_unidentified(
+                                check_archive(&self.locate_checkpoint(id.serial)?, id).await,
+                            )?);
+                        }
+                        is_intact &= checkpoint_results[&id].is_some();
+                    }
+                    info.state = if is_intact { BackupState::Complete } else { BackupState::Damaged };
+                }
             }
             infos.push(info);
+        }
+        // Pruning always keeps the last one.
+        if let Some(info) = infos.iter_mut().rfind(|info| info.state != BackupState::Incomplete)
+            && info.state == BackupState::Pruned
+        {
+            info.state = BackupState::Damaged;
         }
         Ok(infos)
     }
@@ -130,6 +191,7 @@ impl BackupSet {
     /// Reads and checks every byte that the restore of a backup needs, by default of the last.
     pub async fn verify_backup(&self, number: Option<u32>, progress: Arc<Progress>) -> Result<BackupInfo> {
         let (chain, options) = (self.open_restorable_chain(number).await?, build_transfer_options(progress));
+        options.progress.expect_bytes(self.count_restored_bytes(&chain).await?);
         for backup @ Backup { archive, .. } in &chain {
             let verify_file = |file, pipeline: &_| {
                 archive
@@ -145,50 +207,20 @@ impl BackupSet {
         Ok(backup.build_info())
     }
 
-    /// Removes what the last `keep_count` complete backups and an unfinished later one do not need. Returns the names of
-    /// the removed directories.
-    pub async fn prune_backups(&self, keep_count: NonZeroU32) -> Result<Vec<PathBuf>> {
-        let _lock = self.lock_set()?;
-        let (mut complete_count, mut kept_numbers, mut kept_serials) = (0, BTreeSet::new(), BTreeSet::new());
-        let numbers = self.list_numbers()?;
-        for &number in numbers.iter().rev() {
-            let Some(backup) = self.find_backup(number).await? else { continue };
-            if complete_count > 0 && self.is_pruned(&backup) {
-                // It does not count, and stays restorable if its checkpoint is copied back.
-                kept_numbers.extend(self.open_chain(number).await?.iter().map(|backup| backup.description.number));
-            } else if backup.is_complete {
-                // Older backups must not be removed in favour of one that lacks a file.
-                let chain = self.open_restorable_chain(Some(number)).await?;
-                kept_numbers.extend(chain.iter().map(|backup| backup.description.number));
-                complete_count += 1;
-            } else if complete_count == 0 {
-                kept_numbers.insert(number);
-            }
-            kept_serials.extend(backup.description.checkpoints.iter().map(|checkpoint| checkpoint.id.serial));
-            if complete_count == keep_count.get() {
-                break;
-            }
-        }
-        // Each backup goes before what it needs.
-        let unused_numbers = numbers.into_iter().rev().filter(|number| !kept_numbers.contains(number));
-        let mut paths = unused_numbers.map(|number| self.locate_backup(number)).collect::<Result<Vec<_>>>()?;
-        for &serial in self.list_entries(CHECKPOINT_PREFIX, format_checkpoint_name)?.difference(&kept_serials) {
-            paths.push(self.locate_checkpoint(serial)?);
-        }
-        let remove_archives = move || paths.iter().try_for_each(|path| Archive::remove(path)).and(Ok(paths));
-        Ok(run_blocking(remove_archives).await?)
-    }
-
     pub(crate) fn get_id(&self) -> u64 {
-        self.root.get_instance_id()
+        self.id
     }
 
     pub(crate) fn lock_set(&self) -> Result<fs::File> {
-        Ok(self.root.lock_header()?)
+        Ok(self.root.as_ref().map_err(Error::clone)?.lock_header()?)
+    }
+
+    pub(crate) fn list_serials(&self) -> Result<BTreeSet<u64>> {
+        list_entries(&self.directory, CHECKPOINT_PREFIX, format_checkpoint_name)
     }
 
     pub(crate) fn list_numbers(&self) -> Result<BTreeSet<u32>> {
-        self.list_entries(BACKUP_PREFIX, format_backup_name)
+        list_entries(&self.directory, BACKUP_PREFIX, format_backup_name)
     }
 
     pub(crate) fn locate_backup(&self, number: u32) -> Result<PathBuf> {
@@ -278,19 +310,18 @@ impl BackupSet {
         Ok(chain)
     }
 
-    fn is_pruned(&self, backup: &Backup) -> bool {
-        let mut serials = backup.description.checkpoints.iter().map(|checkpoint| checkpoint.id.serial);
-        backup.is_complete && !serials.all(|serial| is_complete(self.locate_checkpoint(serial)))
+    /// Returns the size of the files that the restore of a result of [`Self::open_restorable_chain`] reads.
+    pub(crate) async fn count_restored_bytes(&self, chain: &[Backup]) -> Result<u64> {
+        let mut byte_count = chain.iter().map(|backup| backup.archive.count_data_bytes()).fold(0, u64::saturating_add);
+        for checkpoint in &chain[chain.len() - 1].description.checkpoints {
+            let directory = self.locate_checkpoint(checkpoint.id.serial)?;
+            byte_count = byte_count.saturating_add(check_archive(&directory, checkpoint.id).await?);
+        }
+        Ok(byte_count)
     }
 
-    fn list_entries<T: FromStr + Ord + Copy>(&self, prefix: &str, format_name: fn(T) -> String) -> Result<BTreeSet<T>> {
-        let parse_entry = |entry: fs::DirEntry| {
-            let name = entry.file_name().into_string().ok()?;
-            name.strip_prefix(prefix)?.parse().ok().filter(|&number| format_name(number) == name)
-        };
-        let entries = fs::read_dir(&self.directory).and_then(|entries| entries.collect::<Result<Vec<_>, _>>());
-        let entries = entries.map_err(|error| convert_io_error("list", &self.directory, error))?;
-        Ok(entries.into_iter().filter_map(parse_entry).collect())
+    pub(crate) fn is_pruned(&self, backup: &Backup) -> bool {
+        backup.is_complete && !backup.iter_serials().all(|serial| is_complete(self.locate_checkpoint(serial)))
     }
 
     fn locate_entry(&self, name: &str) -> Result<PathBuf> {
@@ -300,6 +331,40 @@ impl BackupSet {
         }
         Ok(path)
     }
+}
+
+/// Lists the numbers in the names that `format_name` gives, without those of a user's files and directories.
+fn list_entries<T: FromStr + Ord + Copy>(
+    directory: &Path,
+    prefix: &str,
+    format_name: fn(T) -> String,
+) -> Result<BTreeSet<T>> {
+    let parse_entry = |entry: &fs::DirEntry| {
+        let name = entry.file_name().into_string().ok()?;
+        name.strip_prefix(prefix)?.parse().ok().filter(|&number| format_name(number) == name)
+    };
+    let entries = fs::read_dir(directory).and_then(|entries| entries.collect::<Result<Vec<_>, _>>());
+    let mut numbers = BTreeSet::new();
+    for entry in entries.map_err(|error| convert_io_error("list", directory, error))? {
+        // The use of a symbolic link fails with its name.
+        if let Some(number) = parse_entry(&entry)
+            && (entry.path().is_symlink() || !Archive::is_foreign(&entry.path())?)
+        {
+            numbers.insert(number);
+        }
+    }
+    Ok(numbers)
+}
+
+/// Returns the set's id from the last backup that has an intact header.
+async fn recover_set_id(directory: &Path) -> Result<Option<u64>> {
+    for number in list_entries(directory, BACKUP_PREFIX, format_backup_name)?.into_iter().rev() {
+        let archive = Archive::open_header(&directory.join(format_backup_name(number)), BACKUP_KIND).await;
+        if let Some(archive) = omit_unidentified(archive.map_err(Error::from))? {
+            return Ok(Some(decode_versioned::<Description>(&archive.get_header().description)?.set_id));
+        }
+    }
+    Ok(None)
 }
 
 pub(crate) fn build_transfer_options(progress: Arc<Progress>) -> TransferOptions {

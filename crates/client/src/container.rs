@@ -11,6 +11,7 @@ use epochstore_session::{HandleValidator, Predecessor, Session, Write, WriteOper
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::pool::ContainerKey;
 use crate::{Error, Pool, Result};
 
 /// An open container: a namespace of arrays and objects with common snapshots.
@@ -78,6 +79,12 @@ impl Container {
     /// Returns the settings.
     pub fn get_options(&self) -> ContainerOptions {
         self.handle.options
+    }
+
+    /// Like [`Self::get_options`], with the changes since this handle was opened.
+    pub async fn fetch_options(&self) -> Result<ContainerOptions> {
+        let record = self.get_pool().fetch_container_record(ContainerKey::Id(self.get_id())).await?;
+        Ok(Self::from_record(self.get_pool(), &record).get_options())
     }
 
     /// Returns the token that this handle's writes carry.

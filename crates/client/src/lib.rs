@@ -55,7 +55,7 @@ pub use batch::Batch;
 pub use blocking::Blocking;
 pub use bytes::Bytes;
 pub use container::{Container, ContainerHandle};
-pub use delta::{DeltaBatch, DeltaExclusions, DeltaReader, DeltaSlice, DeltaWriter, PendingBatch};
+pub use delta::{DeltaBatch, DeltaExclusions, DeltaReader, DeltaSlice, DeltaWriter, PendingBatch, PendingChunks};
 pub use epochstore_protocol::{
     Compression, ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, NewServer,
     ObjectId, Redundancy, ServerId, ServerState, Snapshot, ValueKey, Weight,

@@ -45,7 +45,7 @@ impl Bounds {
             Self::Multidimensional(spans) => Arc::make_mut(spans),
         };
         for (own, other) in own_spans.iter_mut().zip(spans) {
-            *own = join_spans(*own, *other);
+            *own = own.join(*other);
         }
     }
 
@@ -108,35 +108,7 @@ impl<'de> Deserialize<'de> for Bounds {
     }
 }
 
-/// Returns the shortest span that contains both.
-pub fn join_spans(left: Span, right: Span) -> Span {
-    Span::from_bounds(left.start.min(right.start), left.get_end().max(right.get_end()))
-}
-
 /// Returns the span of all rows from `first_row` on.
 pub fn get_rows_from(first_row: u32) -> Span {
     Span::from_bounds(first_row, u32::MAX)
-}
-
-/// Returns disjoint boxes that cover `bounds` minus all `holes`. The result does not depend on the order of `holes`.
-///
-/// Each step cuts around the median hole and passes every remainder only the holes that it overlaps, so many small
-/// holes in one large box cost O(n log n) rather than O(n^2).
-pub fn subtract_holes(bounds: ChunkBox, mut holes: Vec<&Bounds>) -> Vec<ChunkBox> {
-    holes.sort_unstable();
-    let mut uncovered = Vec::new();
-    let mut stack = vec![(bounds, holes)];
-    let mut remainders = Vec::new();
-    while let Some((bounds, holes)) = stack.pop() {
-        let Some(median) = holes.get(holes.len() / 2) else {
-            uncovered.push(bounds);
-            continue;
-        };
-        bounds.subtract_into(&median.to_box(), &mut remainders);
-        for remainder in remainders.drain(..) {
-            let overlapping = holes.iter().copied().filter(|hole| hole.overlaps(&remainder.0)).collect();
-            stack.push((remainder, overlapping));
-        }
-    }
-    uncovered
 }

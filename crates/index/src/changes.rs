@@ -14,7 +14,7 @@ use epochstore_protocol::{
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{get_rows_from, subtract_holes};
+use crate::bounds::get_rows_from;
 use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
 use crate::piece::{ExtentPiece, Filter, LAST_EPOCH};
@@ -140,8 +140,8 @@ fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) 
     let rows = [get_rows_from(first_row)];
     let subtract_visible = |piece: &ExtentPiece, other_epoch: Epoch, is_hole: &dyn Fn(&ExtentPiece) -> bool| {
         let others = chunk.find_pieces(&Filter::select_visible(&piece.footprint.bounds, other_epoch));
-        let holes = others.into_iter().filter(|other| is_hole(other)).map(|other| &other.footprint.bounds);
-        subtract_holes(piece.footprint.bounds.to_box(), holes.collect())
+        let holes = others.into_iter().filter(|other| is_hole(other)).map(|other| &other.footprint.bounds[..]);
+        piece.footprint.bounds.to_box().subtract_holes(holes.collect())
     };
     let written = (chunk.find_pieces(&Filter::select_visible(&rows, epoch)).into_iter())
         .filter(|piece| piece.footprint.write_epoch > base)

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use crate::bounds::subtract_holes;
 use crate::piece::{ExtentPiece, Filter};
 use crate::tree::PieceTree;
 
@@ -27,7 +26,7 @@ pub fn compute_cover(mut pieces: Vec<&ExtentPiece>, piece_count_max: usize) -> V
         let bounds = &piece.footprint.bounds;
         let mut holes = Vec::new();
         covered.collect_into(&Filter::new(bounds), &mut holes);
-        for part in subtract_holes(bounds.to_box(), holes.iter().map(|hole| &hole.footprint.bounds).collect()) {
+        for part in bounds.to_box().subtract_holes(holes.iter().map(|hole| &hole.footprint.bounds[..]).collect()) {
             covered.insert(ExtentPiece::new((&part).into(), piece.footprint.start, piece.extent));
             parts.push(piece.with_bounds((&part).into()));
         }

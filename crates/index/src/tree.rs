@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::bounds::{Bounds, join_spans};
+use crate::bounds::Bounds;
 use crate::piece::{ExtentPiece, Filter, Footprint};
 
 const CHILD_COUNT_MAX: Threshold<usize> = define_threshold!(24, 8..=10);
@@ -224,7 +224,7 @@ fn touches_boundary(inner: &Footprint, envelope: &Footprint) -> bool {
 fn compute_joint_volume(left: &Footprint, right: &Footprint) -> f64 {
     let duration = if left.is_latest() { 0 } else { left.end.max(right.end).0 - left.start.min(right.start).0 };
     let spans = left.bounds.iter().zip(right.bounds.iter());
-    spans.fold(duration as f64 + 1.0, |volume, (left, right)| volume * f64::from(join_spans(*left, *right).length))
+    spans.fold(duration as f64 + 1.0, |volume, (left, right)| volume * f64::from(left.join(*right).length))
 }
 
 fn compute_volume(footprint: &Footprint) -> f64 {

@@ -20,6 +20,16 @@ pub struct Span {
 }
 
 impl Span {
+    /// Returns the shortest span that contains both.
+    pub fn join(self, other: Self) -> Self {
+        Self::from_bounds(self.start.min(other.start), self.get_end().max(other.get_end()))
+    }
+
+    /// Returns whether two boxes overlap in all dimensions that both have.
+    pub fn are_overlapping(left: &[Self], right: &[Self]) -> bool {
+        left.iter().zip(right).all(|(left, right)| left.start < right.get_end() && right.start < left.get_end())
+    }
+
     /// Returns the interval from `start` up to, but excluding, `end`.
     #[inline]
     pub fn from_bounds(start: u32, end: u32) -> Self {
@@ -97,6 +107,30 @@ impl ChunkBox {
             }
             remainder.0[dimension] = *inner;
         }
+    }
+
+    /// Returns disjoint boxes that cover `self` minus all `holes`, which overlap it. The result does not depend on their order.
+    ///
+    /// Each step cuts around the median hole and passes every remainder only the holes that it overlaps, so many small
+    /// holes in one large box cost O(n log n) rather than O(n^2).
+    pub fn subtract_holes(self, mut holes: Vec<&[Span]>) -> Vec<Self> {
+        holes.sort_unstable();
+        let mut uncovered = Vec::new();
+        let mut stack = vec![(self, holes)];
+        let mut remainders = Vec::new();
+        while let Some((bounds, holes)) = stack.pop() {
+            let Some(&median) = holes.get(holes.len() / 2) else {
+                uncovered.push(bounds);
+                continue;
+            };
+            bounds.subtract_into(&Self(median.into()), &mut remainders);
+            for remainder in remainders.drain(..) {
+                let overlapping =
+                    holes.iter().copied().filter(|hole| Span::are_overlapping(hole, &remainder.0)).collect();
+                stack.push((remainder, overlapping));
+            }
+        }
+        uncovered
     }
 
     /// Calls `visit` with each maximal contiguous byte range of `self` within the dense payload of `outer`, in

@@ -62,6 +62,16 @@ impl Container {
         Ok(run_requests(lookups).await?.into_iter().flatten().collect())
     }
 
+    /// Lists the written parts of a box in the latest state, as the index stores them.
+    pub(crate) async fn list_stored_boxes(&self, object: ObjectId, region: ChunkRegion) -> Result<Vec<ChunkBox>> {
+        region.bounds.validate()?;
+        let pieces = vec![ChunkPiece { layout: Layout::new_dense(0, &region.bounds), region }];
+        let (array, mut view) =
+            (self.attach_object(object, Epoch::ZERO), View::open(self, &ReadPosition::Latest, Epoch::ZERO).await?);
+        let reads = retry_read!(view, array.look_up_pieces(&mut view, pieces.clone()).await)?.value;
+        Ok(reads.into_iter().flat_map(|read| read.parts).map(|part| part.piece.region.bounds).collect())
+    }
+
     /// Returns the contents of `regions`, and their payload.
     pub(crate) async fn fetch_regions(
         &self,

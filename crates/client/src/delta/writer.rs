@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{ChunkRegion, Epoch, GroupId, Mutation, ObjectId, ValueKey};
+use epochstore_protocol::{GroupId, Mutation, ObjectId, ValueKey};
 use epochstore_session::WriteOperation;
 use futures::future::try_join_all;
 use tokio::sync::Semaphore;
 
-use crate::array::RegionContents;
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT};
 use crate::values::{build_put_operation, validate_key};
 use crate::{Container, Error, OwnedArray, Result};
@@ -24,12 +23,12 @@ const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// Applies the batches of deltas. One delta must be complete before the next begins.
 #[derive(Clone)]
 pub struct DeltaWriter {
-    container: Container,
+    pub(super) container: Container,
     commit_permits: Arc<Semaphore>,
 }
 
 /// An array's id can confine it to as many groups as its pool had servers. Its copy uses all groups.
-fn convert_array_object(object: ObjectId) -> ObjectId {
+pub(super) fn convert_array_object(object: ObjectId) -> ObjectId {
     OwnedArray::derive_object(object.0)
 }
 
@@ -58,32 +57,6 @@ impl DeltaWriter {
         self.commit_in_groups(operations).await
     }
 
-    /// Gives boxes their contents. `payload` is the concatenation of their written bytes.
-    pub async fn write_regions(&self, regions: Vec<RegionContents>, mut payload: Bytes) -> Result<()> {
-        let mut operations = BTreeMap::<_, Vec<_>>::new();
-        for RegionContents { object, chunk, punched, written } in regions {
-            let object = convert_array_object(object);
-            let group = self.container.locate_chunk(object, chunk);
-            let (operations, mut extents) = (operations.entry(group).or_default(), Vec::new());
-            if let Some(bounds) = punched {
-                let mutation = Mutation::PunchExtents { object, regions: vec![ChunkRegion { chunk, bounds }] };
-                operations.push(WriteOperation::Metadata { group, mutation });
-            }
-            for bounds in written {
-                let byte_count = bounds.get_byte_count();
-                if byte_count > payload.len() as u64 {
-                    return Err(Error::Malformed(format!("a batch has fewer bytes than the boxes of object {object}")));
-                }
-                extents.push((ChunkRegion { chunk, bounds }, payload.split_to(byte_count as usize)));
-            }
-            if !extents.is_empty() {
-                // No array of this container has been destroyed, so no validation is stale.
-                operations.push(WriteOperation::Extents { object, validated_epoch: Epoch::ZERO, extents });
-            }
-        }
-        self.commit_in_groups(operations).await
-    }
-
     /// Follows the last delta, whose `staged_objects` it frees. It can be repeated.
     pub async fn finish_state(&self, staged_objects: &[ObjectId]) -> Result<()> {
         let container = &self.container;
@@ -103,7 +76,7 @@ impl DeltaWriter {
         container.delete_snapshot(SNAPSHOT_NAME).await
     }
 
-    async fn commit_in_groups(&self, operations: BTreeMap<GroupId, Vec<WriteOperation>>) -> Result<()> {
+    pub(super) async fn commit_in_groups(&self, operations: BTreeMap<GroupId, Vec<WriteOperation>>) -> Result<()> {
         let commit = async |operations| {
             let _permit = self.commit_permits.acquire().await;
             Box::pin(self.container.commit_operations(operations)).await

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
+use epochstore_client::{Error, Object, ReadPosition, Result, StreamId, StreamReader};
 use epochstore_protocol::{Ticket, draw_random_id};
 use foldhash::{HashMap, HashSet};
 
@@ -20,6 +20,8 @@ use crate::{Attribute, Hyperslab};
 
 /// The size lists of this many streams are read at once.
 const SIZE_LIST_BATCH_COUNT: usize = 2048;
+/// An unreadable copy of the manifest can take a timeout to fail, so a read tries only this many.
+const TRIED_COPY_COUNT_MAX: u64 = 4;
 
 pub(crate) struct CheckpointIndex {
     /// The attempt's object.
@@ -36,12 +38,27 @@ pub(crate) struct CheckpointIndex {
     unions: LoadCache<u32, Union>,
 }
 
+/// Opens a random copy of the manifest. Its reader continues with others if it is unreadable.
+pub(crate) fn open_manifest_copy(
+    object: &Object,
+    position: &ReadPosition,
+    head: &ManifestHead,
+) -> Result<(StreamId, StreamReader)> {
+    let copy_count = u64::from(head.copy_count.max(1));
+    let first_index = draw_random_id()? % copy_count;
+    // Consecutive copies are in consecutive groups, so these are spread over all.
+    let tried_count = copy_count.min(TRIED_COPY_COUNT_MAX);
+    let open_copy = |index| {
+        ManifestStream::Copy(((first_index + index * copy_count / tried_count) % copy_count) as u32).open(object)
+    };
+    let reader = open_copy(0).open_reader(head.length, position.clone());
+    Ok((open_copy(0).get_id(), reader.with_copies((1..tried_count).map(open_copy))))
+}
+
 impl CheckpointIndex {
     /// Reads a random copy of the manifest.
     pub(crate) async fn load(object: Object, position: ReadPosition, head: ManifestHead) -> Result<Self> {
-        let copy = ManifestStream::Copy((draw_random_id()? % u64::from(head.copy_count.max(1))) as u32);
-        let stream = copy.open(&object);
-        let (id, reader) = (stream.get_id(), stream.open_reader(head.length, position.clone()));
+        let (id, reader) = open_manifest_copy(&object, &position, &head)?;
         let mut index =
             Self::new(object, position, decompress_manifest(&reader.read_tail(head.offset).await?)?.into())?;
         index.directories.enable_shard_sharing();

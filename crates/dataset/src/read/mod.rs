@@ -41,7 +41,7 @@ pub(crate) use deferred::remove_deferred_index;
 pub(crate) use directory::DirectoryReader;
 pub use exchange::{ExchangeOutput, GetExchange};
 pub(crate) use fetch::Destination;
-pub(crate) use index::CheckpointIndex;
+pub(crate) use index::{CheckpointIndex, open_manifest_copy};
 pub(crate) use queue::GetQueue;
 pub use queue::PendingGet;
 pub(crate) use table::PieceOrder;

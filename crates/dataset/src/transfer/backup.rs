@@ -8,7 +8,7 @@ use epochstore_client::run_settings::RUN_OBJECT;
 use epochstore_client::{DeltaExclusions, Epoch, Error, KeyRange, ReadPosition, Result, Snapshot};
 use epochstore_protocol::CheckpointId;
 
-use super::contents::Description;
+use super::contents::{ARCHIVE_KIND, Description};
 use super::source::Source;
 use super::{Import, TransferOptions, open_archive};
 use crate::format::is_data_object;
@@ -55,6 +55,15 @@ impl Run {
             0 => Ok(()),
             count => Err(Error::NotFound(format!("{count} files of archive {directory:?}, which were just written"))),
         }
+    }
+
+    /// Opens the header of a checkpoint's archive, and returns it with the checkpoint's id and the name of its run.
+    pub async fn identify_archive(directory: &Path) -> Result<(Archive, u64, String)> {
+        let archive = Archive::open_header(directory, ARCHIVE_KIND).await?;
+        let header = archive.get_header();
+        let run_name = header.title.split_once(" of run ").map_or("", |(_, name)| name).to_owned();
+        let source_id = Description::decode(&header.description)?.source_id;
+        Ok((archive, source_id, run_name))
     }
 
     /// Like [`Self::import_checkpoint`], for one of a run's checkpoints in the order of their ids. It continues the

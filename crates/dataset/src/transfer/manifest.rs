@@ -15,12 +15,13 @@ use futures::FutureExt;
 use indexmap::IndexMap;
 
 use super::contents::{RecordKey, StreamName};
+use crate::CheckpointReader;
 use crate::format::{
-    DirectoryPage, FlushRecord, ManifestHead, ManifestStream, StreamEntry, WriterState, compress_record,
-    decompress_manifest,
+    DirectoryPage, FlushRecord, MANIFEST_AKEY, ManifestHead, ManifestStream, StreamEntry, WriterState, compress_record,
+    decompress_manifest, open_attempt_object,
 };
-use crate::read::{CheckpointIndex, run_loads};
-use crate::record::encode_record;
+use crate::read::{CheckpointIndex, open_manifest_copy, run_loads};
+use crate::record::{encode_record, open_run_object};
 use crate::write::{PageStreams, WriterTable, count_manifest_copies, find_stored_units};
 
 /// The flush records of one archive record, which are stored with one commit.
@@ -129,6 +130,19 @@ pub(super) async fn plan_streams(
     Ok(items)
 }
 
+/// Reads every copy of the manifest, because each rank of a restart reads a random one.
+pub(super) async fn verify_manifest_copies(checkpoint: &CheckpointReader) -> Result<()> {
+    let (container, attempt, position) = (&checkpoint.container, checkpoint.attempt, checkpoint.get_position());
+    let stored =
+        open_run_object(container).get(attempt.format_values_dkey().as_bytes(), MANIFEST_AKEY, &position).await?;
+    let Some(stored) = stored.value else { return Ok(()) };
+    let (head, object) = (ManifestHead::decode(&stored.value)?, open_attempt_object(container, attempt));
+    for index in 0..head.copy_count {
+        ManifestStream::Copy(index).open(&object).open_reader(head.length, position.clone()).read_tail(0).await?;
+    }
+    Ok(())
+}
+
 async fn find_removed_units(index: &CheckpointIndex, entry: &StreamEntry) -> Result<Vec<Range<u64>>> {
     let mut removed_units = Vec::new();
     for units in &entry.freed_units {
@@ -155,7 +169,7 @@ async fn plan_manifest(
     position: &ReadPosition,
     (entries, ids): (&[StreamEntry], &[StreamId]),
 ) -> Result<Vec<PlanItem>> {
-    let reader = ManifestStream::Copy(0).open(&index.object).open_reader(head.length, position.clone());
+    let (_, reader) = open_manifest_copy(&index.object, position, &head)?;
     let (mut root, mut items) = (reader.read_tail(0).await?, Vec::new());
     head.copy_count = count_manifest_copies(entries.len(), u16::MAX) as u32;
     if !entries.iter().map(|entry| &entry.location.id).eq(ids) {

@@ -27,10 +27,11 @@ use epochstore_client::{Container, Error, Result};
 pub use self::backup::{RestoredIds, check_archive};
 use self::contents::{ARCHIVE_KIND, Description, RecordKey};
 use self::destination::Destination;
+use self::manifest::verify_manifest_copies;
 use self::source::Source;
 use crate::attempt::{ImportAttempt, ImportRequest, RestoreGuard};
 use crate::names::AttemptId;
-use crate::{CheckpointSelector, Run};
+use crate::{CheckpointReader, CheckpointSelector, Run};
 
 /// What all transfers share.
 #[derive(Clone)]
@@ -98,7 +99,7 @@ impl Run {
         directory: &Path,
         options: &TransferOptions,
     ) -> Result<TransferOutcome> {
-        self.use_source(selector, options.part, async |source| {
+        self.use_source(selector, options.part, async |source, _| {
             let archive = Archive::create(directory, source.build_header()).await?;
             source.retain_until_complete(archive.get_instance_id(), source.write_part(&archive, options)).await
         })
@@ -125,7 +126,7 @@ impl Run {
         destination: &Run,
         options: &TransferOptions,
     ) -> Result<TransferOutcome> {
-        self.use_source(selector, options.part, async |source| {
+        self.use_source(selector, options.part, async |source, _| {
             let (plan, container) = (&source.plan, destination.get_container());
             let import =
                 Import::begin(container, (source.id, plan.get_file_count()), &source.description, options, None)
@@ -143,10 +144,13 @@ impl Run {
         selector: CheckpointSelector,
         options: &TransferOptions,
     ) -> Result<TransferOutcome> {
-        self.use_source(selector, options.part, async |source| {
+        self.use_source(selector, options.part, async |source, checkpoint| {
             let (plan, files) = (&source.plan, options.part.select_files(source.plan.get_file_count()));
             let verify_file = |file, pipeline: &_| plan.load_file(file, pipeline).consume_records(|_| async { Ok(()) });
             options.transfer_files(files.collect(), |file| plan.count_file_bytes(file), verify_file).await?;
+            if options.part.select_files(plan.get_file_count()).contains(&0) {
+                verify_manifest_copies(checkpoint).await?;
+            }
             Ok(source.build_outcome(0))
         })
         .await
@@ -156,7 +160,7 @@ impl Run {
         &self,
         selector: CheckpointSelector,
         part: Part,
-        transfer: impl AsyncFnOnce(&Source) -> Result<TransferOutcome>,
+        transfer: impl AsyncFnOnce(&Source, &CheckpointReader) -> Result<TransferOutcome>,
     ) -> Result<TransferOutcome> {
         self.check_background_commits()?;
         if part != Part::WHOLE && selector == CheckpointSelector::Latest {
@@ -167,7 +171,7 @@ impl Run {
         // An open through this handle would move its job's position.
         let checkpoint = Self::new_on_static_runtime(self.get_container().clone()).open_checkpoint(selector).await?;
         let result = match Box::pin(Source::load(&checkpoint)).await {
-            Ok(source) => transfer(&source).await,
+            Ok(source) => transfer(&source, &checkpoint).await,
             Err(error) => Err(error),
         };
         checkpoint.close().await;
