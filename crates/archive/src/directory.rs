@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::buffers::BufferPool;
 use crate::file::{
     FileReader, FileSummary, FileWriter, Record, convert_io_error, read_archive_id, reject_file, sync_ancestors,
-    sync_directory,
+    sync_directory, sync_file,
 };
 use crate::names::{HEADER_NAME, MANIFEST_NAME, format_data_name, is_final_name, list_names, parse_partial_name};
 use crate::pipeline::run_blocking;
@@ -87,9 +87,9 @@ fn read_value<T: DeserializeOwned>(path: PathBuf, archive: Option<ArchiveId>, in
     Ok((reader.archive, value))
 }
 
-fn write_value(mut writer: FileWriter, value: &impl Serialize, may_replace: bool) -> Result<()> {
+fn write_value(mut writer: FileWriter, value: &impl Serialize) -> Result<FileWriter> {
     writer.append_record(&Record { key: Bytes::new(), payload: vec![encode(value).into()] })?;
-    writer.finish(may_replace)
+    Ok(writer)
 }
 
 impl Archive {
@@ -110,7 +110,7 @@ impl Archive {
                 }
                 sync_ancestors(&directory)?;
                 let writer = FileWriter::create(&directory, HEADER_NAME, header.id, HEADER_INDEX)?;
-                write_value(writer, &(&header, draw_random_id()?), false)?;
+                write_value(writer, &(&header, draw_random_id()?))?.finish(false)?;
             }
             let archive = Self::read_header(&directory)?;
             if archive.header.id != header.id {
@@ -133,7 +133,7 @@ impl Archive {
         let directory = directory.to_owned();
         run_blocking(move || {
             let writer = FileWriter::create(&directory, HEADER_NAME, header.id, HEADER_INDEX)?;
-            write_value(writer, &(&header, instance_id), true)?;
+            write_value(writer, &(&header, instance_id))?.finish(true)?;
             Self::read_header(&directory)
         })
         .await
@@ -210,6 +210,18 @@ impl Archive {
             sync_directory(directory)?;
         }
         remove_empty_directory(directory).map(drop)
+    }
+
+    /// Makes the files in `directory` and their names durable. A killed writer or a copy leaves them in the page cache.
+    pub async fn sync_files(directory: &Path) -> Result<()> {
+        let directory = directory.to_owned();
+        run_blocking(move || {
+            for name in list_names(&directory)?.iter().filter(|name| is_final_name(name)) {
+                sync_file(&directory.join(name))?;
+            }
+            sync_directory(&directory)
+        })
+        .await
     }
 
     /// Returns the directory.
@@ -322,8 +334,11 @@ impl Archive {
             if !is_stored() {
                 let writer = FileWriter::create(directory, MANIFEST_NAME, header.id, MANIFEST_INDEX)?;
                 // Another part may have completed the archive, and removed this partial file.
-                write_value(writer, &summaries, true).or_else(|error| if is_stored() { Ok(()) } else { Err(error) })?;
+                let result = write_value(writer, &summaries).and_then(|writer| writer.rename(true));
+                result.or_else(|error| if is_stored() { Ok(()) } else { Err(error) })?;
             }
+            // Whoever has renamed the manifest, this process reports the archive as complete.
+            sync_directory(directory)?;
             remove_partial_files(directory, &names, |_| true);
             Ok(0)
         })

@@ -120,6 +120,10 @@ pub(crate) fn sync_ancestors(directory: &Path) -> Result<()> {
     Ok(())
 }
 
+pub(crate) fn sync_file(path: &Path) -> Result<()> {
+    open_without_following(path).and_then(|file| file.sync_all()).map_err(|error| convert_io_error("sync", path, error))
+}
+
 /// Returns the archive that the prefix of a file names, or `None` if it is not an archive's file.
 pub(crate) fn read_archive_id(path: &Path) -> Result<Option<ArchiveId>> {
     let (mut prefix, convert_error) = ([0; PREFIX_BYTES], |error| convert_io_error("read", path, error));
@@ -178,6 +182,13 @@ impl FileWriter {
 
     /// Makes the file durable under its name. If `may_replace` is false, a file that already has the name stays.
     pub(crate) fn finish(self, may_replace: bool) -> Result<()> {
+        let directory = self.path.parent().expect("the path is a name in a directory").to_owned();
+        self.rename(may_replace)?;
+        sync_directory(&directory)
+    }
+
+    /// Like [`Self::finish`], but the name is not yet durable.
+    pub(crate) fn rename(self, may_replace: bool) -> Result<()> {
         let Self { mut file, path, written, .. } = self;
         let trailer = [written.length + TRAILER_BYTES as u64, written.checksum].map(u64::to_le_bytes);
         let result = file.as_file_mut().write_all(trailer.as_flattened()).and_then(|()| file.as_file().sync_all());
@@ -186,9 +197,15 @@ impl FileWriter {
         match if may_replace { file.persist(&path) } else { file.persist_noclobber(&path) } {
             // Another process has written the same file.
             Err(_) if !may_replace && path.symlink_metadata().is_ok() => {}
+            Err(failure) if !may_replace && failure.error.raw_os_error() == Some(libc::EPERM) => {
+                let message = format!("cannot rename a file to {path:?}: {}", failure.error);
+                return Err(Error::Io(format!(
+                    "{message}; the file system must support RENAME_NOREPLACE or hard links"
+                )));
+            }
             result => drop(result.map_err(|failure| convert_io_error("rename a file to", &path, failure.error))?),
         }
-        sync_directory(path.parent().expect("the path is a name in a directory"))
+        Ok(())
     }
 
     /// The range has whole pages, so that none is written twice. `finish` reports a failure.

@@ -18,8 +18,8 @@ use crate::plan::FilePlan;
 
 pub(crate) const SET_KIND: &str = "backup set";
 pub(crate) const BACKUP_KIND: &str = "backup";
-/// The first byte of descriptions and keys.
-const FORMAT_VERSION: u8 = 1;
+/// The first byte of descriptions and keys. Since version 2, written boxes can overlap a punched one.
+const FORMAT_VERSION: u8 = 2;
 /// A large value has a record of its own, which also contains its key.
 const VALUE_BYTES_MAX: usize = RECORD_BYTES_MAX - (1 << 20);
 
@@ -76,9 +76,9 @@ pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
 
 pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     match bytes {
-        [FORMAT_VERSION, body @ ..] => Ok(decode(body)?),
+        [1..=FORMAT_VERSION, body @ ..] => Ok(decode(body)?),
         _ => Err(Error::Malformed(format!(
-            "a record of a backup has format version {:?}; this release reads version {FORMAT_VERSION}",
+            "a record of a backup has format version {:?}; this release reads versions 1 to {FORMAT_VERSION}",
             bytes.first()
         ))),
     }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use epochstore_archive::{
-    Archive, ArchiveHeader, ArchiveId, Part, Pipeline, Progress, RecordLoad, RecordStream, run_blocking,
+    Archive, ArchiveHeader, ArchiveId, Part, Pipeline, Progress, RecordLoad, RecordStream, run_blocking, sync_directory,
 };
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, RUN_OBJECT, SETTINGS_DKEY};
 use epochstore_client::{Container, DeltaExclusions, DeltaReader, Epoch, Error, PendingBatch, ReadPosition, Result};
@@ -67,11 +67,13 @@ impl RemainingWork {
 }
 
 impl BackupWriter<'_> {
-    /// Completes an unfinished backup, or removes it if its source is gone. Returns whether it has completed a full one.
+    /// Completes an unfinished backup, or removes it if it is damaged or its source is gone. Returns whether it has completed a full one.
     async fn resume_last_backup(&self) -> Result<bool> {
         let Some(number) = self.set.list_numbers()?.pop_last() else { return Ok(false) };
         let path = self.set.locate_backup(number)?;
         if Archive::has_manifest(&path)? {
+            // Its process may have been killed before its last sync, and the next step releases the snapshot of its base.
+            run_blocking(move || sync_directory(&path)).await?;
             return Ok(false);
         }
         let Some(backup) = omit_unidentified(self.set.open_backup(number, false).await)? else {
@@ -81,7 +83,11 @@ impl BackupWriter<'_> {
         };
         let (work, snapshots) = (self.list_remaining_work(&backup).await?, self.snapshots.list_snapshots().await?);
         let is_available = |epoch| snapshots.contains_key(epoch) && self.has_same_history(&backup.description);
-        if work.list_epochs(&backup.description).iter().all(is_available) {
+        let mut stored_files = backup.list_files();
+        stored_files.retain(|file| work.files.binary_search(file).is_err());
+        let is_intact =
+            omit_unidentified(backup.archive.check_files(stored_files).await.map_err(Error::from))?.is_some();
+        if is_intact && work.list_epochs(&backup.description).iter().all(is_available) {
             self.complete_backup(&backup, work).await?;
             return Ok(backup.description.base.is_none());
         }
@@ -191,6 +197,8 @@ impl BackupWriter<'_> {
             needed_epochs.push(description.epoch);
             self.snapshots.release_snapshots(&needed_epochs).await?;
         }
+        let numbers = self.set.list_chain_numbers(description.number).await?;
+        self.set.sync_archives(&numbers, &backup.iter_serials().collect()).await?;
         match archive.complete().await? {
             0 => self.snapshots.release_snapshots(&[description.epoch]).await,
             count => {

@@ -58,9 +58,8 @@ enum Stage {
 ///
 /// After a failure the container does not exist, and a repetition continues in `NAME.restoring-ID`.
 pub async fn restore_backup(set: &BackupSet, pool: &Pool, name: &str, options: RestoreOptions) -> Result<BackupInfo> {
-    let chain = set.open_restorable_chain(options.number).await?;
+    let chain = set.open_restorable_chain(options.number, &options.progress).await?;
     let backup = &chain[chain.len() - 1];
-    options.progress.expect_bytes(set.count_restored_bytes(&chain).await?);
     let container = open_staging_container(pool, name, backup, options.redundancy).await?;
     let restore = Restore { set, container, chain: &chain, backup, options: build_transfer_options(options.progress) };
     match Box::pin(restore.fill_container()).await {

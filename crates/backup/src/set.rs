@@ -35,7 +35,7 @@ pub struct BackupSet {
 pub struct BackupInfo {
     /// Ascends from 1.
     pub number: u32,
-    /// When its snapshot was taken, since 1970.
+    /// When its snapshot was taken, since 1970. It is 0 if its header is damaged.
     pub time: Duration,
     /// The backup whose state it changes. `None` for a full backup.
     pub base_number: Option<u32>,
@@ -91,6 +91,15 @@ impl Backup {
     /// Returns the ids of its checkpoints.
     pub(crate) fn iter_serials(&self) -> impl Iterator<Item = u64> {
         self.description.checkpoints.iter().map(|checkpoint| checkpoint.id.serial)
+    }
+
+    /// Reads and checks every byte of its own files.
+    pub(crate) async fn verify_records(&self, options: &TransferOptions) -> Result<()> {
+        let verify_file = |file, pipeline: &_| {
+            let records = self.archive.read_file(file, pipeline);
+            records.consume_records(|record| async move { Ok(decode_versioned::<RecordKey>(&record.key).map(drop)?) })
+        };
+        options.transfer_files(self.list_files(), |file| self.archive.get_file_bytes(file), verify_file).await
     }
 
     pub(crate) fn build_info(&self) -> BackupInfo {
@@ -157,7 +166,21 @@ impl BackupSet {
     pub async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
         let (mut infos, mut intact_ids, mut checkpoint_results) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
         for number in self.list_numbers()? {
-            let Some(backup) = self.find_backup(number).await? else { continue };
+            let Some(backup) = omit_unidentified(self.find_backup(number).await)? else {
+                let info = omit_unidentified(self.open_backup(number, false).await)?.map(|backup| backup.build_info());
+                let (time, base_number, checkpoint_steps) =
+                    info.map(|info| (info.time, info.base_number, info.checkpoint_steps)).unwrap_or_default();
+                infos.push(BackupInfo {
+                    number,
+                    time,
+                    base_number,
+                    state: BackupState::Damaged,
+                    byte_count: None,
+                    checkpoint_steps,
+                });
+                continue;
+            };
+            let Some(backup) = backup else { continue };
             let mut info = backup.build_info();
             if backup.is_complete {
                 let mut is_intact = backup.description.base.is_none_or(|base| intact_ids.contains(&base.id.0))
@@ -190,21 +213,27 @@ impl BackupSet {
 
     /// Reads and checks every byte that the restore of a backup needs, by default of the last.
     pub async fn verify_backup(&self, number: Option<u32>, progress: Arc<Progress>) -> Result<BackupInfo> {
-        let (chain, options) = (self.open_restorable_chain(number).await?, build_transfer_options(progress));
-        options.progress.expect_bytes(self.count_restored_bytes(&chain).await?);
-        for backup @ Backup { archive, .. } in &chain {
-            let verify_file = |file, pipeline: &_| {
-                archive
-                    .read_file(file, pipeline)
-                    .consume_records(|record| async move { Ok(decode_versioned::<RecordKey>(&record.key).map(drop)?) })
-            };
-            options.transfer_files(backup.list_files(), |file| archive.get_file_bytes(file), verify_file).await?;
+        let (chain, options) = (self.open_restorable_chain(number, &progress).await?, build_transfer_options(progress));
+        for backup in &chain {
+            backup.verify_records(&options).await?;
         }
         let backup = &chain[chain.len() - 1];
-        for checkpoint in &backup.description.checkpoints {
-            verify_archive(&self.locate_checkpoint(checkpoint.id.serial)?, &options).await?;
+        for serial in backup.iter_serials() {
+            verify_archive(&self.locate_checkpoint(serial)?, &options).await?;
         }
         Ok(backup.build_info())
+    }
+
+    /// Makes the header, and those of these backups and checkpoints that exist, durable.
+    pub(crate) async fn sync_archives(&self, numbers: &BTreeSet<u32>, serials: &BTreeSet<u64>) -> Result<()> {
+        let backups = numbers.iter().map(|&number| self.locate_backup(number));
+        let checkpoints = serials.iter().map(|&serial| self.locate_checkpoint(serial));
+        let mut directories = backups.chain(checkpoints).collect::<Result<Vec<_>>>()?;
+        directories.retain(|directory| directory.exists());
+        for directory in &directories {
+            Archive::sync_files(directory).await?;
+        }
+        Ok(Archive::sync_files(&self.directory).await?)
     }
 
     pub(crate) fn get_id(&self) -> u64 {
@@ -288,7 +317,8 @@ impl BackupSet {
     }
 
     /// Like [`Self::open_chain`], by default for the last backup, and it also checks the files of its checkpoints.
-    pub(crate) async fn open_restorable_chain(&self, number: Option<u32>) -> Result<Vec<Backup>> {
+    /// It announces the size of all those files to `progress`.
+    pub(crate) async fn open_restorable_chain(&self, number: Option<u32>, progress: &Progress) -> Result<Vec<Backup>> {
         let (numbers, directory) = (self.list_numbers()?, &self.directory);
         let Some(&number) = numbers.iter().rfind(|&&other| number.is_none_or(|number| number == other)) else {
             let suffix = number.map_or(String::new(), |number| format!(" with number {number}"));
@@ -304,23 +334,16 @@ impl BackupSet {
             )));
         }
         let chain = self.open_chain(number).await?;
-        for checkpoint in &chain[chain.len() - 1].description.checkpoints {
-            check_archive(&self.locate_checkpoint(checkpoint.id.serial)?, checkpoint.id).await?;
-        }
-        Ok(chain)
-    }
-
-    /// Returns the size of the files that the restore of a result of [`Self::open_restorable_chain`] reads.
-    pub(crate) async fn count_restored_bytes(&self, chain: &[Backup]) -> Result<u64> {
         let mut byte_count = chain.iter().map(|backup| backup.archive.count_data_bytes()).fold(0, u64::saturating_add);
         for checkpoint in &chain[chain.len() - 1].description.checkpoints {
             let directory = self.locate_checkpoint(checkpoint.id.serial)?;
             byte_count = byte_count.saturating_add(check_archive(&directory, checkpoint.id).await?);
         }
-        Ok(byte_count)
+        progress.expect_bytes(byte_count);
+        Ok(chain)
     }
 
-    pub(crate) fn is_pruned(&self, backup: &Backup) -> bool {
+    fn is_pruned(&self, backup: &Backup) -> bool {
         backup.is_complete && !backup.iter_serials().all(|serial| is_complete(self.locate_checkpoint(serial)))
     }
 

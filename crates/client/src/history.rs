@@ -219,8 +219,8 @@ async fn compute_differences(view: &mut View<'_>, base: Epoch, base_arrays: &[Ar
         match change {
             Change::Value(key) if [DIRECTORY_OBJECT, ROLLBACK_OBJECT, RESTORE_OBJECT].contains(&key.object) => {}
             Change::Value(key) => differences.push(Difference::Value(key)),
-            Change::Region(object, _) if staged_objects.contains(&object) => {}
-            Change::Region(object, region) => {
+            Change::Region(object, _) | Change::HiddenRegion(object, _) if staged_objects.contains(&object) => {}
+            Change::Region(object, region) | Change::HiddenRegion(object, region) => {
                 let Some(array) = new_arrays.get(&object) else { continue };
                 let selection = array.get_definition().convert_to_selection(region.chunk, &region.bounds)?;
                 differences.extend(

@@ -31,6 +31,13 @@ enum Cursor {
     Value(ValueKey),
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct ChangedBox {
+    bounds: ChunkBox,
+    /// Whether it is a part of the base, rather than of the later state.
+    is_hidden: bool,
+}
+
 #[derive(Default)]
 struct ChangePage {
     changes: Vec<Change>,
@@ -43,19 +50,19 @@ impl ChangePage {
     }
 
     /// Adds the changed `boxes` of a chunk, clipped to the rows that fit.
-    fn add_boxes(&mut self, key: ChunkKey, mut boxes: Vec<ChunkBox>) -> ControlFlow<Cursor> {
+    fn add_boxes(&mut self, key: ChunkKey, mut boxes: Vec<ChangedBox>) -> ControlFlow<Cursor> {
         boxes.sort_unstable();
         let mut end_row =
-            boxes.get(PAGE_ENTRY_COUNT_MAX.get_value() - self.changes.len()).map(|excluded| excluded.0[0].start);
-        if self.changes.is_empty() && end_row == boxes.first().map(|first| first.0[0].start) {
+            boxes.get(PAGE_ENTRY_COUNT_MAX.get_value() - self.changes.len()).map(|excluded| excluded.bounds.0[0].start);
+        if self.changes.is_empty() && end_row == boxes.first().map(|first| first.bounds.0[0].start) {
             // One row has more boxes than a page, and the cursor must still advance.
             end_row = end_row.map(|row| row + 1);
         }
         let rows = Span::from_bounds(0, end_row.unwrap_or(u32::MAX));
-        let regions = boxes
-            .into_iter()
-            .filter_map(|bounds| Some(ChunkRegion { chunk: key.chunk, bounds: clip_rows(bounds, rows)? }));
-        self.changes.extend(regions.map(|region| Change::Region(key.object, region)));
+        self.changes.extend(boxes.into_iter().filter_map(|ChangedBox { bounds, is_hidden }| {
+            let region = ChunkRegion { chunk: key.chunk, bounds: clip_rows(bounds, rows)? };
+            Some(if is_hidden { Change::HiddenRegion(key.object, region) } else { Change::Region(key.object, region) })
+        }));
         end_row.map_or(ControlFlow::Continue(()), |row| ControlFlow::Break(Cursor::Row(key, row)))
     }
 }
@@ -133,7 +140,7 @@ impl Container {
 
 /// Returns boxes that cover exactly what differs from `first_row` on. They are disjoint, unless that takes far more
 /// boxes than the chunk has pieces: N rows minus N columns are N^2 boxes.
-fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) -> Vec<ChunkBox> {
+fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) -> Vec<ChangedBox> {
     if chunk.last_epoch <= base {
         return Vec::new();
     }
@@ -159,8 +166,8 @@ fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) 
         });
         boxes = changed.filter_map(clip).collect();
     }
-    boxes.extend(written.filter_map(clip));
-    boxes
+    let hidden_boxes = boxes.into_iter().map(|bounds| ChangedBox { bounds, is_hidden: true });
+    hidden_boxes.chain(written.filter_map(clip).map(|bounds| ChangedBox { bounds, is_hidden: false })).collect()
 }
 
 fn clip_rows(mut bounds: ChunkBox, rows: Span) -> Option<ChunkBox> {

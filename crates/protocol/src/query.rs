@@ -91,10 +91,12 @@ pub struct VersionedValue {
 /// A difference between two epochs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Change {
-    /// A box of an array was written or punched.
+    /// A box of an array was written.
     Region(ObjectId, ChunkRegion),
     /// A single value was put or punched.
     Value(ValueKey),
+    /// What the base has in a box of an array is gone. The box is unwritten, but for the `Region`s that overlap it.
+    HiddenRegion(ObjectId, ChunkRegion),
 }
 
 /// The answer to a [`Query`].

@@ -28,7 +28,7 @@ pub struct RegionContents {
     pub object: ObjectId,
     /// The index of the chunk.
     pub chunk: u64,
-    /// The box, unless all of it is written.
+    /// The box, unless all of it is written. Other boxes of its chunk may write parts of it.
     pub punched: Option<ChunkBox>,
     /// Its disjoint written parts, in the order of their dense bytes in the payload.
     pub written: Vec<ChunkBox>,
@@ -38,6 +38,8 @@ pub struct RegionContents {
 pub(crate) struct LocatedRegion {
     object: ObjectId,
     region: ChunkRegion,
+    /// Whether it is only punched, and so needs no lookup. The written boxes that overlap it follow its punch.
+    is_hidden: bool,
     /// Each has one part.
     reads: Vec<StripeRead>,
 }
@@ -45,6 +47,11 @@ pub(crate) struct LocatedRegion {
 type ObjectReads = (ObjectId, Vec<StripeRead>);
 
 impl LocatedRegion {
+    /// Returns a box that has yet to be looked up.
+    pub(crate) fn new(object: ObjectId, region: ChunkRegion, is_hidden: bool) -> Self {
+        Self { object, region, is_hidden, reads: Vec::new() }
+    }
+
     pub(crate) fn count_written_bytes(&self) -> u64 {
         self.reads.iter().map(|read| read.parts[0].piece.region.bounds.get_byte_count()).sum()
     }
@@ -54,12 +61,13 @@ impl Container {
     /// Looks up boxes, in which those of one object are consecutive.
     pub(crate) async fn locate_regions(
         &self,
-        regions: &[(ObjectId, ChunkRegion)],
+        mut regions: Vec<LocatedRegion>,
         epoch: Epoch,
     ) -> Result<Vec<LocatedRegion>> {
-        let objects = regions.chunk_by(|left, right| left.0 == right.0);
+        let objects = regions.chunk_by_mut(|left, right| left.object == right.object);
         let lookups = objects.map(|regions| self.locate_object_regions(regions, epoch)).collect();
-        Ok(run_requests(lookups).await?.into_iter().flatten().collect())
+        run_requests(lookups).await?;
+        Ok(regions)
     }
 
     /// Lists the written parts of a box in the latest state, as the index stores them.
@@ -114,20 +122,19 @@ impl Container {
         Array::new(self, "", Versioned { epoch, value: record }, epoch)
     }
 
-    async fn locate_object_regions(
-        &self,
-        regions: &[(ObjectId, ChunkRegion)],
-        epoch: Epoch,
-    ) -> Result<Vec<LocatedRegion>> {
-        let (mut located, mut pieces, mut offsets, mut end_offset) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        for (object, region) in regions.iter().cloned() {
+    async fn locate_object_regions(&self, located: &mut [LocatedRegion], epoch: Epoch) -> Result<()> {
+        let (mut pieces, mut offsets, mut end_offset) = (Vec::new(), Vec::new(), 0);
+        for LocatedRegion { region, is_hidden, .. } in &*located {
             region.bounds.validate()?;
-            pieces.push(ChunkPiece { layout: Layout::new_dense(end_offset, &region.bounds), region: region.clone() });
+            let layout = Layout::new_dense(end_offset, &region.bounds);
+            pieces.extend((!is_hidden).then(|| ChunkPiece { layout, region: region.clone() }));
             offsets.push(end_offset);
             end_offset += region.bounds.get_byte_count();
-            located.push(LocatedRegion { object, region, reads: Vec::new() });
         }
-        let array = self.attach_object(regions[0].0, epoch);
+        if pieces.is_empty() {
+            return Ok(());
+        }
+        let array = self.attach_object(located[0].object, epoch);
         let mut view = View::open(self, &ReadPosition::Epoch(epoch), epoch).await?;
         for read in retry_read!(view, array.look_up_pieces(&mut view, pieces.clone()).await)?.value {
             let StripeRead { group, location, parts, prefetches } = read;
@@ -137,7 +144,7 @@ impl Container {
                 located[index].reads.push(StripeRead { group, location, parts: vec![part], prefetches });
             }
         }
-        Ok(located)
+        Ok(())
     }
 
     async fn fetch_segments(&self, objects: Vec<ObjectReads>, epoch: Epoch) -> Result<Vec<Segment>> {

@@ -83,7 +83,9 @@ impl DeltaExclusions {
 impl DeltaSlice {
     fn contains_change(self, change: &Change) -> bool {
         let compute_hash = || match change {
-            Change::Region(object, region) => compute_crc32c(&encode(&(object, region.chunk))),
+            Change::Region(object, region) | Change::HiddenRegion(object, region) => {
+                compute_crc32c(&encode(&(object, region.chunk)))
+            }
             Change::Value(key) => compute_crc32c(&encode(key)),
         };
         self.count <= 1 || compute_hash() % self.count == self.index
@@ -155,7 +157,7 @@ impl DeltaReader {
 
     fn is_excluded(&self, change: &Change) -> bool {
         match change {
-            Change::Region(object, _) => self.excluded_arrays.contains(object),
+            Change::Region(object, _) | Change::HiddenRegion(object, _) => self.excluded_arrays.contains(object),
             Change::Value(ValueKey { object: DIRECTORY_OBJECT, dkey, akey }) => {
                 dkey[..] == [STAGING_DKEY] || (self.exclusions.is_excluded_array)(akey)
             }
@@ -173,12 +175,13 @@ impl DeltaReader {
         let (mut regions, mut keys) = (Vec::new(), Vec::new());
         for change in changes {
             match change {
-                Change::Region(object, region) => regions.push((object, region)),
+                Change::Region(object, region) => regions.push(LocatedRegion::new(object, region, false)),
+                Change::HiddenRegion(object, region) => regions.push(LocatedRegion::new(object, region, true)),
                 Change::Value(key) => keys.push(key),
             }
         }
         let (regions, values) =
-            (self.container.locate_regions(&regions, self.epoch).await?, self.locate_values(keys).await?);
+            (self.container.locate_regions(regions, self.epoch).await?, self.locate_values(keys).await?);
         let mut batches = cut_batches(regions, LocatedRegion::count_written_bytes, |regions| {
             let Self { container, epoch, .. } = self.clone();
             let load = async move { container.fetch_regions(regions, epoch).await };

@@ -425,7 +425,7 @@ impl Simulation {
         let QueryResult::Changes { changes, cursor: None } = result else { panic!("unexpected result {result:?}") };
         let mut changed = BTreeSet::new();
         for address in changes.into_iter().flat_map(|change| match change {
-            Change::Region(object, region) => list_addresses(object, &region),
+            Change::Region(object, region) | Change::HiddenRegion(object, region) => list_addresses(object, &region),
             Change::Value(key) => vec![Address::Value(key)],
         }) {
             assert_ne!(old.get(&address), new.get(&address), "{address:?} did not change");
