@@ -25,7 +25,9 @@ def check_behaviour(pool):
         path.write_bytes(contents[:-1] if IS_CONTROL else contents)
         pool.run_command("backup", "verify", directory, "--number", 1)
         pool.run_command("backup", "prune", directory, "--keep", 1, check=False)
-        if all(pool.run_command("backup", "verify", directory, "--number", it, check=False).returncode for it in (1, 2)):
+        if all(
+            pool.run_command("backup", "verify", directory, "--number", it, check=False).returncode for it in (1, 2)
+        ):
             lost_names.append(name)
     assert_equal(lost_names, [], "kinds of damaged archive after which no backup is restorable")
     return "the intact backups are kept"

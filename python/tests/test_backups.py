@@ -236,8 +236,26 @@ def replace_with_link(path: Path) -> None:
 
 
 @pytest.mark.parametrize("damage", [flip_byte, truncate_file, replace_with_link, Path.unlink])
+def test_only_the_container_of_a_directory_repairs_its_header(
+    pool: epochstore.Pool, run: epochstore.Run, name: str, tmp_path: Path, damage: Callable[[Path], None]
+) -> None:
+    directory = tmp_path / "set"
+    write_step(run, 1, field=np.arange(3))
+    run.create_backup(directory)
+    damage(directory / "header")
+    assert epochstore.verify_backup(directory).checkpoint_steps == [1]
+    restored = restore_container(pool, directory, f"{name}-restored")
+    assert restored.open_checkpoint()["field"][:].tolist() == [0, 1, 2]
+    for call in [lambda: epochstore.prune_backups(directory, 1), lambda: restored.create_backup(directory)]:
+        with pytest.raises(epochstore.Error, match=r"header. in .*set"):
+            call()
+    assert run.create_backup(directory).base_number == 1
+    assert epochstore.prune_backups(directory, 2) == []
+
+
+@pytest.mark.parametrize("damage", [flip_byte, truncate_file, replace_with_link, Path.unlink])
 @pytest.mark.parametrize(
-    "pattern", ["header", "*01/data-000000", "*01/manifest", "*02/header", "*02/manifest", "checkpoint-*/data-000000"]
+    "pattern", ["*01/data-000000", "*01/manifest", "*02/header", "*02/manifest", "checkpoint-*/data-000000"]
 )
 def test_a_damaged_file_is_refused_by_name(
     pool: epochstore.Pool, backups: Path, name: str, tmp_path: Path, pattern: str, damage: Callable[[Path], None]

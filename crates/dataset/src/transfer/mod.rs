@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use epochstore_archive::{Archive, ArchiveId, Part, Pipeline, Progress, RecordStream};
 use epochstore_client::{Container, Error, Result};
+use epochstore_protocol::encode;
 
 pub use self::backup::{RestoredIds, check_archive};
 use self::contents::{ARCHIVE_KIND, Description, RecordKey};
@@ -99,9 +100,22 @@ impl Run {
         directory: &Path,
         options: &TransferOptions,
     ) -> Result<TransferOutcome> {
-        self.use_source(selector, options.part, async |source, _| {
-            let archive = Archive::create(directory, source.build_header()).await?;
-            source.retain_until_complete(archive.get_instance_id(), source.write_part(&archive, options)).await
+        self.use_source(selector, options.part, async |source, checkpoint| {
+            // The key of the parts' lease needs the header, so another lease keeps the source until a disk has room for that.
+            let early_transfer_id = encode(&source.id);
+            let result = Archive::create(directory, source.build_header()).await.map_err(Error::from);
+            if let Err(Error::NoSpace(_)) = result {
+                checkpoint.retain_for_transfer(&early_transfer_id).await?;
+            }
+            let archive = result?;
+            let outcome =
+                source.retain_until_complete(archive.get_instance_id(), source.write_part(&archive, options)).await?;
+            if outcome.missing_file_count == 0
+                && let Err(error) = checkpoint.release_transfer(&early_transfer_id).await
+            {
+                tracing::warn!(%error, "cannot delete the snapshot of an export to a full disk");
+            }
+            Ok(outcome)
         })
         .await
     }
