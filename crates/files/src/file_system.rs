@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::format::Key;
-use crate::open_files::OpenFiles;
+use crate::open_files::{LossHandler, OpenFiles};
 use crate::sticky::OwnerCheck;
 use crate::write_queue::BLOCK_COST_MAX;
 use crate::{FileError, Result};
@@ -37,6 +37,7 @@ pub struct FileSystem {
     pub(crate) in_flight_budget: Arc<WriteBudget>,
     pub(crate) open_files: Arc<OpenFiles>,
     pub(crate) owner_check: Option<OwnerCheck>,
+    pub(crate) loss_handler: Option<LossHandler>,
     /// The last result of [`Container::find_rollback_time`].
     pub(crate) last_rollback: Arc<Mutex<Option<Versioned<Duration>>>>,
 }
@@ -59,6 +60,7 @@ impl FileSystem {
             in_flight_budget: WriteBudget::new(limits.write_bytes.max(BLOCK_COST_MAX)),
             open_files: Arc::default(),
             owner_check: None,
+            loss_handler: None,
             last_rollback: Arc::default(),
         }
     }

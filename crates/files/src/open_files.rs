@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use crate::file::OpenFile;
 use crate::{File, FileError, FileSystem, Node, Result};
 
+pub(crate) type LossHandler = Arc<dyn Fn(Node, &FileError) + Send + Sync>;
+
 /// The handles of each node id.
 #[derive(Default)]
 pub(crate) struct OpenFiles(Mutex<BTreeMap<u128, Handles>>);
@@ -61,9 +63,25 @@ impl OpenFiles {
 }
 
 impl FileSystem {
+    /// Returns a file system for the writes of many processes. It passes each failed commit of queued writes to `handler`,
+    /// before any call returns that failure. Its renames neither wait for queued writes nor fail for them.
+    pub fn with_loss_handler(self, handler: impl Fn(Node, &FileError) + Send + Sync + 'static) -> Self {
+        Self { loss_handler: Some(Arc::new(handler)), ..self }
+    }
+
+    /// Waits until the writes that all handles have queued are committed or lost.
+    pub async fn wait_for_queued_writes(&self) {
+        let mut files = self.open_files.list_files(None);
+        files.retain(File::has_unsynced_writes);
+        join_all(files.iter().map(File::wait_for_writes)).await;
+    }
+
     /// Commits all queued writes, because the new name of `node` may announce those of any file. It fails for a failed
     /// write of `node`, and for one of another file until that file's handle has returned the failure.
     pub(crate) async fn commit_before_rename(&self, node: Option<Node>) -> Result<()> {
+        if self.loss_handler.is_some() {
+            return Ok(());
+        }
         let mut files = self.open_files.list_files(None);
         files.retain(|file| Some(file.get_node()) == node || file.has_unsynced_writes());
         for (file, result) in files.iter().zip(join_all(files.iter().map(File::wait_for_writes)).await) {

@@ -233,7 +233,14 @@ impl File {
         let (file, pending_count) = (self.clone(), self.0.writes.count_pending_writes());
         let write = async move |tracker: DataTracker, predecessor| {
             let _reservation = reservation;
-            file.commit_ranges(call_ranges, tracker.track_data(bytes), predecessor).await
+            let result = file.commit_ranges(call_ranges, tracker.track_data(bytes), predecessor).await;
+            // After the first failure, an error may be only the predecessor's placeholder.
+            if let (Err(error), Some(handler), Ok(())) =
+                (&result, &file.0.file_system.loss_handler, file.check_failure())
+            {
+                handler(file.get_node(), error);
+            }
+            result
         };
         // The only error is the permanent one, which the next check returns.
         let has_predecessor = self.0.writes.start_pipelined_write(Some(BlockRanges { ranges }), write);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use epochstore_client::{Error, Predecessor};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::time::Instant;
 
 use crate::{File, FileError};
@@ -31,6 +32,11 @@ impl File {
     /// covers the first writes, because they change the size.
     pub fn record_empty_state(&self, start_time: Instant) {
         *self.0.time_update.lock() = Some(TimeUpdate { start_time, commit: None });
+    }
+
+    /// Stores the modification time that the commit of this handle's queued writes would. A failure is left to that commit.
+    pub async fn store_write_time(&self) {
+        OptionFuture::from(self.start_time_update()).await;
     }
 
     /// Returns the update of the modification time for which a write's commit must wait, unless that has succeeded.

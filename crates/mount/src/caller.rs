@@ -122,8 +122,6 @@ async fn describe_transfer(
     let flags = if number == libc::SYS_pwritev2 { flags as libc::c_int } else { 0 };
     let descriptor = if matches!(number, libc::SYS_splice | libc::SYS_copy_file_range) { count } else { first };
     let information = poll_process_file(context, &format!("fdinfo/{}", descriptor as u32)).await.unwrap_or_default();
-    let parse_field =
-        |text: &str, name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
     let has_other_target = match parse_field(&information, "ino:") {
         Some(inode_number) => inode_number != target.0,
         // Linux reports the inode since 5.14.
@@ -139,6 +137,35 @@ async fn describe_transfer(
     let counters = poll_process_file(context, &format!("task/{thread_id}/io")).await.unwrap_or_default();
     let completed_count = parse_field(&counters, counter_name);
     Some(WriteCall { thread_id, flags, source, has_other_target, system_call, position, completed_count })
+}
+
+/// Returns whether the caller is in a write whose length may exceed `request_bytes`. This reads only one file of `/proc`.
+pub(crate) async fn has_further_bytes(context: &RequestContext, request_bytes: usize) -> bool {
+    read_system_call(context).await.is_some_and(
+        |SystemCall { number, arguments: [_, _, count, ..], .. }| match number {
+            libc::SYS_write | libc::SYS_pwrite64 => count > request_bytes,
+            _ => matches!(number, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2),
+        },
+    )
+}
+
+/// Returns whether the caller is known to have a descriptor of the inode `number`.
+pub(crate) async fn has_open_file(context: &RequestContext, number: INodeNo) -> bool {
+    let directory = format!("/proc/{}/fdinfo", context.pid());
+    let list_names = move || {
+        Vec::from_iter(std::fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.file_name()))
+    };
+    for name in tokio::task::spawn_blocking(list_names).await.unwrap_or_default() {
+        let information = read_process_file(context, &format!("fdinfo/{}", name.display())).await;
+        if information.is_some_and(|text| parse_field(&text, "ino:") == Some(number.0)) {
+            return true;
+        }
+    }
+    false
+}
+
+fn parse_field(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
 }
 
 /// Returns whether the caller is known to be in `ftruncate`.

@@ -29,6 +29,9 @@ use crate::write_calls::PartialCall;
 /// A read of pages that arrives within this time of a failed one is taken for its repetition, and fails too.
 const REPETITION_INTERVAL: Duration = Duration::from_millis(200);
 
+/// With `--write-back`, a read uses no bytes that were fetched longer ago.
+const BYTE_CACHE_LIFETIME: Duration = Duration::from_secs(2);
+
 /// A truncation that has waited this long for a notification may be the cause of that delay.
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -72,6 +75,8 @@ struct OpenState {
     /// All descriptors write through this, so that they share their updates of the file's record.
     writer: Option<File>,
     partial_append: Option<PartialAppend>,
+    /// When [`Inode::expire_old_bytes`] last emptied the readers' caches.
+    cache_expiry_time: Option<Instant>,
 }
 
 impl OpenState {
@@ -232,10 +237,37 @@ impl Inode {
         queue.or_else(|| state.get_writer()).ok_or(Errno::EBADF)
     }
 
-    /// Precedes a read that does not use the cache, and a change of the mode.
-    pub(crate) async fn wait_for_writes(&self) -> Result<()> {
-        let Some(writer) = self.get_writer() else { return Ok(()) };
-        writer.wait_for_writes().await.map_err(report_error)
+    /// Fails if a queued write has been lost since `handle` was opened for writing.
+    pub(crate) fn check_queue(&self, handle: FileHandle) -> Result<()> {
+        let queue = self.open_state.lock().descriptors.get(&handle).ok_or(Errno::EBADF)?.queue.clone();
+        queue.map_or(Ok(()), |queue| queue.check_failure().map_err(report_error))
+    }
+
+    /// Returns whether a descriptor's queue has failed, and no write, sync or close has returned that.
+    pub(crate) fn has_unreported_loss(&self) -> bool {
+        let state = self.open_state.lock();
+        let mut queues = state.descriptors.values().filter_map(|descriptor| descriptor.queue.as_ref());
+        queues.any(|queue| queue.check_failure().is_err() && queue.has_unsynced_writes())
+    }
+
+    pub(crate) fn has_writable_descriptor(&self) -> bool {
+        self.open_state.lock().descriptors.values().any(|descriptor| descriptor.queue.is_some())
+    }
+
+    /// Waits until the queued writes are committed or lost. [`Self::check_queue`] reports a loss to their writers.
+    pub(crate) async fn wait_for_writes(&self) {
+        if let Some(writer) = self.get_writer() {
+            let _ = writer.wait_for_writes().await;
+        }
+    }
+
+    /// Precedes each cached read, so that the expiry depends on no timer, reply or attribute.
+    pub(crate) fn expire_old_bytes(&self) {
+        let mut state = self.open_state.lock();
+        if !self.is_immutable() && state.cache_expiry_time.is_none_or(|time| time.elapsed() >= BYTE_CACHE_LIFETIME) {
+            state.cache_expiry_time = Some(Instant::now());
+            state.writer.as_ref().inspect(|writer| writer.expire_cached_bytes());
+        }
     }
 
     pub(crate) fn get_page_cache(&self) -> Option<Arc<PageCache>> {
@@ -386,7 +418,8 @@ impl Inode {
         if self.is_immutable() {
             return self.read_cached_bytes(handle, offset, buffer).await;
         }
-        self.wait_for_writes().await?;
+        self.wait_for_writes().await;
+        self.check_queue(handle)?;
         self.get_reader(handle)?.read_at(offset, buffer).await.map_err(report_error)
     }
 

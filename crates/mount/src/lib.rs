@@ -6,11 +6,13 @@ mod caller;
 mod directory_attributes;
 mod directory_moves;
 mod exit_lock;
+mod free_space;
 mod inode;
 mod interrupts;
 mod kernel_size;
 mod locations;
 mod lookups;
+mod lost_writes;
 mod maintenance;
 mod notifications;
 mod operations;
@@ -27,7 +29,6 @@ mod write_calls;
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 
 use epochstore_client::Container;
 use epochstore_files::{BufferLimits, FileSystem, MountSource};
@@ -63,7 +64,7 @@ pub struct MountOptions {
 }
 
 /// Serves `container` at `directory` until `termination` completes or the directory is unmounted. It needs a
-/// multi-threaded runtime.
+/// multi-threaded runtime. It fails if it leaves a file that has lost queued writes.
 pub async fn serve_mount(
     container: Container,
     directory: &Path,
@@ -73,7 +74,7 @@ pub async fn serve_mount(
     let snapshot = options.snapshot.as_deref();
     let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
     let config = build_config(&MountSource::new(&file_system, snapshot), file_system.is_writable(), options);
-    let state = Arc::new(MountState::new(file_system, directory.canonicalize()?, options.has_write_back));
+    let state = MountState::new(file_system, directory.canonicalize()?, options.has_write_back);
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
@@ -106,7 +107,7 @@ pub async fn serve_mount(
     state.stop_changes().await;
     tokio::join!(state.blocking_calls.stop_calls(), state.close_files());
     state.backing_files.lock().take();
-    result
+    result.and(state.check_incomplete_files())
 }
 
 fn build_config(source: &MountSource, is_writable: bool, options: &MountOptions) -> Config {

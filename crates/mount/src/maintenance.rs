@@ -42,6 +42,7 @@ impl MountState {
             never = self.repeat_for_open_files(EXPIRY_INTERVAL, expire_pages) => never,
             never = self.repeat_for_open_files(SIZE_REFRESH_INTERVAL, refresh_size), if !self.is_snapshot() => never,
             never = self.follow_directory_moves(), if !self.is_snapshot() => never,
+            never = self.follow_free_space(), if self.write_back.is_some() => never,
             never = self.renew_unlinked_files() => never,
             never = self.expire_lookup_history() => never,
             never = self.collect_abandoned_files(), if self.file_system.is_writable() => never,
@@ -95,6 +96,7 @@ impl MountState {
         let guards = if self.unlinked_files.lock().contains(&node) { self.exclude_opens(node) } else { None };
         let is_unused = guards.is_some() && self.unlinked_files.lock().remove(&node);
         if is_unused {
+            self.forget_lost_writes(node);
             let _ = self.file_system.destroy_unlinked(node).await.map_err(report_error);
         }
         is_unused
@@ -107,10 +109,11 @@ impl MountState {
         self.write_reply_lock.stop_operations(timeout).await;
     }
 
-    /// Does what closing every descriptor would. A failure is only printed, because their own closes fail with `ENOTCONN`.
+    /// Does what closing every descriptor would. Their own closes fail with `ENOTCONN`, so the exit status reports a loss.
     pub(crate) async fn close_files(&self) {
         let open_files = std::mem::take(&mut *self.open_files.lock());
-        join_all(open_files.values().map(|inode| inode.store_modification_time())).await;
+        let syncs = join_all(open_files.values().map(|inode| inode.store_modification_time()));
+        tokio::join!(syncs, self.forget_removed_files());
         let nodes = self.unlinked_files.lock().clone();
         join_all(nodes.into_iter().map(|node| self.destroy_if_unused(node))).await;
     }

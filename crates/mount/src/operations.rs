@@ -166,6 +166,9 @@ impl Operations {
             OpenAccMode::O_RDONLY => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH,
             _ => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
         };
+        if flags.acc_mode() != OpenAccMode::O_RDONLY {
+            self.state.refresh_free_space().await;
+        }
         let page_cache = self.state.find_page_cache(context, inode).await?;
         let (handle, page_cache) = self.state.add_descriptor(inode, (file, flags), page_cache)?;
         Ok(match page_cache.as_ref().and_then(|page_cache| page_cache.backing_file.as_ref()) {
@@ -366,7 +369,7 @@ impl AsyncFilesystem for Operations {
             }
             // Earlier writes must not clear the new set-ID bits.
             if attributes.mode.is_some() {
-                inode.wait_for_writes().await?;
+                inode.wait_for_writes().await;
                 inode.get_writer().inspect(|writer| writer.set_mode_update(None));
             }
             // Otherwise the close would replace the time, on account of earlier writes.
@@ -471,8 +474,8 @@ impl AsyncFilesystem for Operations {
         let kernel_target = self.state.lookup_history.take_target(context, new_parent, new_name);
         let new_name = new_name.as_bytes().to_vec();
         let file_system = self.state.restrict_file_system(context).await;
+        run_cancellable(context, Repetition::Unsafe, self.state.prepare_rename(context, parent, &name)).await?;
         let rename = |state: Arc<MountState>| async move {
-            state.check_rename_source(parent, &name).await?;
             let destroyed = Mutex::new(None);
             // A process may be between its lookup and its open, so a replaced file stays until the kernel forgets it.
             let is_referenced = |node: Node| {
@@ -593,13 +596,7 @@ impl AsyncFilesystem for Operations {
         }
         let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let data = Bytes::from_owner(data);
-        if self.state.is_queued_write(open_flags) {
-            self.state.queue_write(context, (inode.clone(), handle), offset, data, clears_set_id_bits).await?;
-        } else {
-            inode.get_queue(handle)?.check_failure().map_err(report_error)?;
-            self.state.serve_write(context, &inode, (handle, open_flags), offset, data, clears_set_id_bits).await?;
-            self.state.record_committed_write();
-        }
+        self.state.serve_write(context, &inode, (handle, open_flags), offset, data, clears_set_id_bits).await?;
         inode.kernel_size.lock().finish_increase(offset + u64::from(byte_count));
         Ok(byte_count)
     }
@@ -612,12 +609,13 @@ impl AsyncFilesystem for Operations {
         source_handle: FileHandle,
         source_offset: u64,
         target_number: INodeNo,
-        _: FileHandle,
+        target_handle: FileHandle,
         target_offset: u64,
         length: u64,
         _: CopyFileRangeFlags,
     ) -> Result<u64> {
         let (source, target) = (self.state.get_inode(source_number)?, self.state.get_inode(target_number)?);
+        target.check_queue(target_handle)?;
         if source.kernel_size.lock().is_candidate(source_offset.saturating_add(length)) {
             // The kernel may have shortened this call to its size, and would end the next one without a request.
             run_query(context, self.state.refresh_size(&source)).await?;
@@ -669,6 +667,7 @@ impl AsyncFilesystem for Operations {
         let inode = self.state.get_inode(number)?;
         let sync = |state: Arc<MountState>| async move {
             state.commit_queue(&inode, handle).await?;
+            state.check_lost_writes(inode.node)?;
             inode.invalidate_caches().await;
             state.read_attributes(&inode).await?;
             let guard = inode.time_lock.read().await;

@@ -72,7 +72,8 @@ impl Inode {
             return Ok(None);
         }
         let range = offset..offset.saturating_add(total_bytes);
-        self.wait_for_writes().await?;
+        self.wait_for_writes().await;
+        self.check_queue(handle)?;
         let progress = RangeRead::begin_read(&self.get_reader(handle)?, range).await.map_err(report_error)?;
         Ok(Some(PartialRead { call, progress }))
     }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use epochstore_client::{Space, WriteBudget};
@@ -20,9 +20,11 @@ use crate::backing_files::BackingFiles;
 use crate::blocking_calls::BlockingCalls;
 use crate::directory_attributes::DIRECTORY_ATTRIBUTE_LIFETIME;
 use crate::exit_lock::ExitLock;
+use crate::free_space::FreeSpace;
 use crate::inode::Inode;
 use crate::interrupts::{DetachedChanges, Repetition, wait_for_interruption};
 use crate::lookups::LookupHistory;
+use crate::lost_writes::IncompleteFiles;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
 use crate::write_back::WriteBack;
@@ -36,7 +38,7 @@ const CALL_BUDGET_BYTES: usize = 256 << 20;
 /// A snapshot's names and attributes outlast its deletion by up to this time.
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(1);
 /// `statfs` asks every server, so its result is reused for this long.
-const SPACE_LIFETIME: Duration = Duration::from_secs(10);
+pub(crate) const SPACE_LIFETIME: Duration = Duration::from_secs(10);
 /// Inode numbers have 63 bits.
 const REPLACEMENT_ID_MIN: u64 = 1 << 63;
 
@@ -61,6 +63,8 @@ pub(crate) struct MountState {
     pub(crate) blocking_calls: BlockingCalls,
     pub(crate) lookup_history: LookupHistory,
     pub(crate) write_back: Option<WriteBack>,
+    pub(crate) incomplete_files: IncompleteFiles,
+    pub(crate) free_space: FreeSpace,
     next_handle: AtomicU64,
     /// Each inode with the count of its references. Those to a replacement id also count for the inode number.
     inodes: Mutex<HashMap<INodeNo, (Arc<Inode>, u64)>>,
@@ -97,9 +101,14 @@ impl Drop for InodeReference<'_> {
 }
 
 impl MountState {
-    pub(crate) fn new(file_system: FileSystem, mount_directory: PathBuf, has_write_back: bool) -> Self {
-        Self {
-            file_system,
+    pub(crate) fn new(file_system: FileSystem, mount_directory: PathBuf, has_write_back: bool) -> Arc<Self> {
+        let attach_handler = |state: Weak<Self>| {
+            file_system.with_loss_handler(move |node, error| {
+                state.upgrade().inspect(|state| state.record_lost_write(node, error));
+            })
+        };
+        Arc::new_cyclic(|state| Self {
+            file_system: attach_handler(state.clone()),
             mount_directory,
             notifier: OnceLock::new(),
             backing_files: Mutex::default(),
@@ -113,11 +122,13 @@ impl MountState {
             blocking_calls: BlockingCalls::default(),
             lookup_history: LookupHistory::default(),
             write_back: has_write_back.then(WriteBack::default),
+            incomplete_files: IncompleteFiles::default(),
+            free_space: FreeSpace::default(),
             next_handle: AtomicU64::new(0),
             inodes: Mutex::new([(INodeNo::ROOT, (Arc::new(Inode::new(Node::ROOT, None)), 1))].into()),
             subdirectories: Mutex::default(),
             space: Default::default(),
-        }
+        })
     }
 
     pub(crate) fn is_snapshot(&self) -> bool {
@@ -290,6 +301,7 @@ impl MountState {
     }
 
     pub(crate) async fn truncate_file(&self, inode: &Inode, size: u64) -> Result<()> {
+        inode.wait_for_writes().await;
         let file = match inode.get_writer() {
             Some(file) => file,
             None => self.file_system.open_node(inode.node, true).await.map_err(report_error)?,
@@ -313,7 +325,12 @@ impl MountState {
             return Ok(self.record_observation(inode, self.observe_directory(inode).await?));
         }
         // A write leaves the queue only after its commit, so this order misses none.
-        let queued_end = OptionFuture::from(inode.get_writer().as_ref().map(File::find_queued_end)).await;
+        let writer = inode.get_writer();
+        let queued_end = OptionFuture::from(writer.as_ref().map(File::find_queued_end)).await;
+        if let Some(writer) = writer.filter(|_| queued_end > Some(0)) {
+            // This host already reads the queued bytes.
+            writer.store_write_time().await;
+        }
         let mut observed = self.file_system.observe_node(inode.node).await.map_err(report_error)?;
         observed.metadata.size = observed.metadata.size.max(queued_end.unwrap_or(0));
         Ok(self.record_observation(inode, observed))

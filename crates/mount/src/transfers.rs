@@ -8,12 +8,12 @@ use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, FileHandle, OpenFlags};
 use futures::FutureExt;
 
-use crate::caller::{WriteCall, check_page_read, find_write_call};
+use crate::caller::{WriteCall, check_page_read, find_write_call, has_further_bytes};
 use crate::exit_lock::ExitGuard;
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_cancellable, run_query};
 use crate::notifications::KernelNotifier;
-use crate::state::{MountState, print_error};
+use crate::state::{MountState, TRANSFER_BYTES, print_error};
 use crate::write_calls::PartialCall;
 
 /// Where the kernel puts the bytes of a read.
@@ -37,6 +37,9 @@ pub(crate) enum WriteTarget {
 
 /// A request with at least this length may have all of its 256 pages, so its call may have further bytes.
 const FULL_REQUEST_BYTES_MIN: usize = 255 * 4096 + 1;
+
+/// The call of a queued request of up to this length is not identified, which would double the time of short writes.
+const UNIDENTIFIED_QUEUED_BYTES_MAX: usize = 64 << 10;
 
 /// An append whose last request was full, and whose call has an unknown length.
 #[derive(Clone, Copy)]
@@ -95,12 +98,19 @@ impl Inode {
     }
 }
 
+/// Returns whether the first request of a queued call ends inside one of the call's parts of [`TRANSFER_BYTES`].
+async fn is_divided_part(context: &RequestContext, request_bytes: usize) -> bool {
+    request_bytes > UNIDENTIFIED_QUEUED_BYTES_MAX
+        && request_bytes != TRANSFER_BYTES as usize
+        && has_further_bytes(context, request_bytes).await
+}
+
 impl MountState {
     pub(crate) fn is_disconnected(&self) -> bool {
         self.notifier.get().is_some_and(KernelNotifier::is_disconnected)
     }
 
-    /// Returns once the bytes of a `request` are committed.
+    /// Returns once the bytes of a `request` are committed or queued.
     pub(crate) async fn serve_write(
         self: &Arc<Self>,
         context: &RequestContext,
@@ -113,7 +123,12 @@ impl MountState {
         let previous = inode.replace_partial_call(handle, context.pid(), None);
         // The caller would append the rest of a committed call again.
         let repetition = if previous.is_some() { Repetition::Unsafe } else { Repetition::Safe };
-        let call = run_cancellable(context, repetition, find_write_call(context, inode.get_number()).map(Ok)).await?;
+        let is_queued = self.is_queued_write(open_flags);
+        let find_call = async {
+            let is_required = !is_queued || previous.is_some() || is_divided_part(context, request.len()).await;
+            Ok(if is_required { find_write_call(context, inode.get_number()).await } else { None })
+        };
+        let call = run_cancellable(context, repetition, find_call).await?;
         let previous = previous.filter(|previous| previous.is_continued_by(call.as_ref(), offset));
         let call = call.as_ref().filter(|call| previous.is_some() || !call.has_other_target);
         let (partial_call, data) = match previous {
@@ -123,25 +138,33 @@ impl MountState {
         let mut reply_guard = None;
         if !previous.is_some_and(|previous| previous.is_committed) {
             // `call` and `data` are valid only if the caller was still blocked after they had been read.
-            if self.is_disconnected() {
+            if (call.is_some() || !is_queued) && self.is_disconnected() {
                 return Err(Errno::ENOTCONN);
             }
-            let target = match (inode.find_write_target(call, open_flags, offset)?, inode.replace_partial_append(None))
-            {
-                (WriteTarget::End, Some(append))
-                    if call.is_none() && (append.handle, append.next_offset) == (handle, offset) =>
-                {
-                    WriteTarget::ExpectedEnd(append.stored_end)
+            if is_queued {
+                let descriptor = (inode.clone(), handle);
+                reply_guard = Some(self.queue_write(context, descriptor, offset, data, clears_set_id_bits).await?);
+            } else {
+                inode.check_queue(handle)?;
+                let target = inode.find_write_target(call, open_flags, offset)?;
+                let target = match (target, inode.replace_partial_append(None)) {
+                    (WriteTarget::End, Some(append))
+                        if call.is_none() && (append.handle, append.next_offset) == (handle, offset) =>
+                    {
+                        WriteTarget::ExpectedEnd(append.stored_end)
+                    }
+                    (target, _) => target,
+                };
+                let byte_count = data.len();
+                let (stored_end, guard) =
+                    self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?;
+                self.record_committed_write(byte_count);
+                if call.is_none() && request.len() >= FULL_REQUEST_BYTES_MIN {
+                    let next_offset = offset + request.len() as u64;
+                    inode.replace_partial_append(Some(PartialAppend { handle, next_offset, stored_end }));
                 }
-                (target, _) => target,
-            };
-            let (stored_end, guard) =
-                self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?;
-            if call.is_none() && request.len() >= FULL_REQUEST_BYTES_MIN {
-                let next_offset = offset + request.len() as u64;
-                inode.replace_partial_append(Some(PartialAppend { handle, next_offset, stored_end }));
+                reply_guard = Some(guard);
             }
-            reply_guard = Some(guard);
         }
         inode.replace_partial_call(
             handle,
