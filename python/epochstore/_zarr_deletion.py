@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING
 from epochstore._zarr_bounds import list_enclosing_paths
 from epochstore._zarr_calls import ABANDONED_DELETION_SECONDS, ARRAY_DOCUMENT_NAMES, build_legacy_deletion_error
 from epochstore._zarr_transactions import (
+    INTERNAL_PREFIX,
     CommitSize,
     format_deletion_marker_key,
     format_generation_key,
@@ -96,17 +97,46 @@ def finish_deletions(store: ZarrStore, path: str) -> None:
             _remove_garbage(store, directory)
 
 
-def commit_outside_deletions(store: ZarrStore, key: str, value: memoryview, conditions: Conditions) -> None:
-    """Set `key` if `conditions` hold, at an epoch at which it is below no marker."""
-    directory = key.rpartition("/")[0]
+def commit_outside_deletions(store: ZarrStore, conditions: Conditions, updates: Updates) -> int:
+    """Apply `updates` if `conditions` hold, at an epoch at which no key that they set is below a marker."""
+    marker_paths = _map_unguarded_markers(conditions, updates)
     while True:
         try:
-            store._commit_blobs(conditions | dict.fromkeys(list_marker_keys(directory)), {key: value})
-            return
+            return store._open_blobs().commit_updates(
+                [*(conditions | dict.fromkeys(marker_paths)).items()], [*updates.items()]
+            )
         except ConditionFailedError:
-            store._finish_deletions(directory)
+            if not marker_paths:
+                raise
+            for path, epoch in zip(marker_paths.values(), store._read_epochs([*marker_paths]), strict=True):
+                if epoch is not None:
+                    _remove_garbage(store, path)
             if conditions and [*store._read_epochs([*conditions])] != [*conditions.values()]:
                 raise
+
+
+def _map_unguarded_markers(conditions: Conditions, updates: Updates) -> dict[str, str]:
+    """Return the path for the key of each marker that would delete a key of `updates`, and that `conditions` ignore.
+
+    A deletion removes a node's document and generation key, so a condition on either covers the markers above it.
+    """
+    directories = {
+        posixpath.dirname(key)
+        for key, value in updates.items()
+        if value is not None and not key.startswith(INTERNAL_PREFIX)
+    }
+    node_paths = {_find_node_path(key) for key, epoch in conditions.items() if epoch is not None and key not in updates}
+    paths = {path for directory in directories for path in list_enclosing_paths(directory)}
+    paths -= {path for node_path in node_paths if node_path is not None for path in list_enclosing_paths(node_path)}
+    return {key: path for path in sorted(paths) if (key := format_deletion_marker_key(path)) not in conditions}
+
+
+def _find_node_path(key: str) -> str | None:
+    """Return the path of the node whose document or generation key is `key`."""
+    if key.startswith(generation_prefix := format_generation_key("")):
+        return key.removeprefix(generation_prefix)
+    path, name = posixpath.split(key)
+    return path if name in ARRAY_DOCUMENT_NAMES else None
 
 
 def _remove_garbage(store: ZarrStore, path: str) -> None:

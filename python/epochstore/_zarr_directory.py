@@ -95,9 +95,6 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
     def _find_shape_flag_key(self, path: str) -> str:
         return posixpath.join(path, SHAPE_FLAG_NAME)
 
-    def _commit_key(self, key: str, value: memoryview | None, conditions: Conditions) -> None:
-        self._commit_blobs(conditions, {key: value})
-
     def _read_epochs(self, keys: Sequence[str]) -> Sequence[int | None]:
         with self._report_deleted_container():
             return self._file_system._get_native().read_versions([*map(self._locate_key, keys)])

@@ -341,19 +341,12 @@ class ZarrStore(ConditionalStore):
             else:
                 if condition != Condition(expected_epoch=None):
                     check_document_update(self, key)
-                self._commit_key(key, data, conditions)
+                self._commit_blobs(conditions, {key: data})
         except ConditionFailedError as error:
             raise ConditionFailedError(
                 f"a concurrent writer changed Zarr key {key!r} after this write had read it, so this write to it was "
                 "not stored; repeat the write, or align the writers' regions to whole chunks or shards"
             ) from error
-
-    def _commit_key(self, key: str, value: memoryview | None, conditions: Conditions) -> None:
-        """Commit a write that has no condition on a node's document or generation key."""
-        if value is None:
-            self._commit_blobs(conditions, {key: None})
-        else:
-            _zarr_deletion.commit_outside_deletions(self, key, value, conditions)
 
     def _commit_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool = True) -> int:
         self._check_writable()
@@ -361,7 +354,7 @@ class ZarrStore(ConditionalStore):
             return self._store_blobs(conditions, updates, retries_conflicts)
 
     def _store_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool) -> int:
-        return self._open_blobs().commit_updates([*conditions.items()], [*updates.items()])
+        return _zarr_deletion.commit_outside_deletions(self, conditions, updates)
 
     def _open_blobs(self) -> _native.BlobStore:
         return self.container._get_native().open_blob_store(_OBJECT_ID)

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 
 use crate::metadata::convert_data_error;
+use crate::size::{SizeState, TimeReadEpoch};
 use crate::write_queue::copy_bytes;
 use crate::{File, Result};
 
@@ -24,15 +25,26 @@ impl File {
             return self.get_size().await.map(Ok);
         }
         let _guard = self.0.shared.append_lock.lock().await;
-        let result = self.0.file_system.retry_conflicts(|| self.try_append(expected_size, data.clone())).await;
+        let time_epoch = TimeReadEpoch::default();
+        let result =
+            self.0.file_system.retry_conflicts(|| self.try_append(expected_size, data.clone(), &time_epoch)).await;
+        // The append's time covers no later write.
+        *self.0.time_update.lock() = None;
         self.invalidate_cache();
         result
     }
 
-    async fn try_append(&self, expected_size: Option<u64>, bytes: Bytes) -> Result<Result<u64, u64>> {
+    async fn try_append(
+        &self,
+        expected_size: Option<u64>,
+        bytes: Bytes,
+        time_epoch: &TimeReadEpoch,
+    ) -> Result<Result<u64, u64>> {
         let (node, data) = (self.get_node(), &self.0.data);
         let mut transaction = self.0.file_system.begin_transaction()?;
-        let (old_record, append_epoch, size) = transaction.read_size(node).await?;
+        let state = transaction.read_size(node).await?;
+        transaction.advance_size_time(node, &state, time_epoch)?;
+        let SizeState { record: old_record, append_epoch, size, .. } = state;
         if expected_size.is_some_and(|expected_size| expected_size != size.byte_count) {
             return Ok(Err(size.byte_count));
         }
@@ -40,7 +52,6 @@ impl File {
         self.check_ranges(std::slice::from_ref(&range), bytes.len())?;
         transaction.require_value(&node.build_append_key(), append_epoch)?;
         transaction.put_value(&node.build_append_key(), &())?;
-        transaction.put_time(&node.build_time_key(), None)?;
         let mut record = old_record.clone();
         record.reserve_bytes(range.end);
         self.apply_set_id_policy(&mut record);

@@ -1,6 +1,7 @@
 //! Replaces and removes whole files in one commit, on the condition that other files are unchanged.
 //!
-//! The version of a file is the epoch of its entry, so it changes with a replacement or a rename, and not with a write.
+//! The version of a file is the higher epoch of its entry and of its time key, so it changes with a replacement, a rename
+//! and a write in place. While a writer may change the file without storing a time, no condition on it holds.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,8 +14,9 @@ use futures::{StreamExt, stream};
 use crate::directory::{build_lookup_keys, check_presence, convert_removal_to_conflict};
 use crate::error::{quote_name, reject_argument};
 use crate::format::{Key, MARKER_AKEYS, PRESENCE_AKEY, Record, decode_value};
-use crate::metadata::decode_record;
+use crate::metadata::{StoredRecord, decode_record};
 use crate::paths::{DIRECTORY_MODE, split_path};
+use crate::times::WriteInterval;
 use crate::transaction::Transaction;
 use crate::unfinished_resize::RESIZE_FLAG_NAME;
 use crate::{Creator, FileError, FileSystem, Node, NodeKind, OpenOptions, Result};
@@ -61,6 +63,15 @@ struct Lookup<'a> {
     /// The presence key and the key of `name`.
     keys: [Key; 2],
     values: [Option<Versioned<Bytes>>; 2],
+    /// `None` unless the item is a file that still existed after the read of `values`.
+    file: Option<FileState>,
+}
+
+struct FileState {
+    record: StoredRecord,
+    time_key: Key,
+    time_epoch: Option<Epoch>,
+    is_being_written: bool,
 }
 
 impl Lookup<'_> {
@@ -71,7 +82,14 @@ impl Lookup<'_> {
 
     fn get_version(&self) -> Result<Option<Epoch>> {
         let is_item = self.has_directory && self.get_node()?.is_none_or(|node| node.kind != NodeKind::Directory);
-        Ok(self.values[1].as_ref().filter(|_| is_item).map(|stored| stored.epoch))
+        let Some(stored) = self.values[1].as_ref().filter(|_| is_item) else { return Ok(None) };
+        let epoch = stored.epoch.max(self.file.as_ref().and_then(|file| file.time_epoch).unwrap_or_default());
+        // This differs from the file's version after the writer's interval.
+        Ok(Some(Epoch(epoch.0.saturating_sub(self.is_being_written().into()))))
+    }
+
+    fn is_being_written(&self) -> bool {
+        self.file.as_ref().is_some_and(|file| file.is_being_written)
     }
 }
 
@@ -96,7 +114,9 @@ impl FileSystem {
     /// Returns the version of each item that exists.
     pub async fn read_versions(&self, items: &[TreeItem]) -> Result<Vec<Option<Epoch>>> {
         let items = Vec::from_iter(items);
-        self.retry_conflicts(|| self.look_up_items(&items)).await?.iter().map(Lookup::get_version).collect()
+        let mut lookups = self.retry_conflicts(|| self.look_up_items(&items)).await?;
+        self.read_file_states(&mut lookups).await?;
+        lookups.iter().map(Lookup::get_version).collect()
     }
 
     /// Reads the bytes of one version of an item that `select_range` selects for its length. The same lookup finds the
@@ -109,11 +129,15 @@ impl FileSystem {
     ) -> Result<Option<ItemSlice>> {
         let items = Vec::from_iter([item].into_iter().chain(probed_items));
         self.retry_conflicts(|| async {
-            let lookups = self.look_up_items(&items).await?;
+            let mut lookups = self.look_up_items(&items).await?;
+            self.read_file_states(&mut lookups).await?;
             let lookup = &lookups[0];
             let (Some(epoch), Some(stored)) = (lookup.get_version()?, &lookup.values[1]) else { return Ok(None) };
             let (length, bytes) = match lookup.get_node()? {
-                Some(node) => self.read_slice(node, &select_range).await.map_err(convert_removal_to_conflict)?,
+                Some(node) => {
+                    let record = lookup.file.as_ref().map(|file| file.record.clone());
+                    self.read_slice(node, record, &select_range).await.map_err(convert_removal_to_conflict)?
+                }
                 None => {
                     let marker: Bytes = decode_value(&stored.value)?;
                     (marker.len(), marker.slice(select_range(marker.len())))
@@ -128,10 +152,11 @@ impl FileSystem {
     pub(crate) async fn read_slice(
         &self,
         node: Node,
+        record: Option<StoredRecord>,
         select_range: impl Fn(usize) -> Range<usize>,
     ) -> Result<(usize, Bytes)> {
         self.check_open(node, &node.describe(), false)?;
-        if let Some((length, bytes)) = self.read_short_slice(node, node.describe(), &select_range).await? {
+        if let Some((length, bytes)) = self.read_short_slice(node, node.describe(), record, &select_range).await? {
             return Ok((length, bytes.into()));
         }
         let file = self.open_node(node, false).await?;
@@ -189,9 +214,10 @@ impl FileSystem {
         }
         let items = Vec::from_iter(updates.iter().map(|(item, _)| item).chain(conditions.iter().map(|(item, _)| item)));
         let lookups = loop {
-            let lookups = self.look_up_items(&items).await?;
+            let mut lookups = self.look_up_items(&items).await?;
+            self.read_file_states(&mut lookups[updates.len()..]).await?;
             for (lookup, (_, expected_epoch)) in lookups[updates.len()..].iter().zip(conditions) {
-                if lookup.get_version()? != *expected_epoch {
+                if lookup.get_version()? != *expected_epoch || lookup.is_being_written() {
                     return Ok(Err(Error::ConditionFailed(format!("{} has changed", quote_name(lookup.name)))));
                 }
             }
@@ -202,6 +228,9 @@ impl FileSystem {
         let states = BTreeMap::from_iter(lookups.iter().flat_map(|lookup| lookup.keys.iter().zip(&lookup.values)));
         for (key, stored) in states {
             transaction.require_value(key, stored.as_ref().map(|stored| stored.epoch))?;
+        }
+        for file in lookups[updates.len()..].iter().filter_map(|lookup| lookup.file.as_ref()) {
+            transaction.require_value(&file.time_key, file.time_epoch)?;
         }
         let records = self.read_inherited_records(&lookups[..updates.len()]).await?;
         let creator = Creator::from_process(OpenOptions::CREATE.mode);
@@ -287,6 +316,30 @@ impl FileSystem {
         Ok(self.read_values(&keys).await?.value)
     }
 
+    /// Completes the versions of `lookups`. It must precede the read of a file's bytes.
+    async fn read_file_states(&self, lookups: &mut [Lookup<'_>]) -> Result<()> {
+        let mut files = Vec::new();
+        for lookup in lookups.iter_mut().filter(|lookup| lookup.has_directory) {
+            files.extend(lookup.get_node()?.filter(|node| node.kind == NodeKind::File).map(|node| (lookup, node)));
+        }
+        if files.is_empty() {
+            return Ok(());
+        }
+        let keys = Vec::from_iter(files.iter().flat_map(|(_, node)| [node.build_record_key(), node.build_time_key()]));
+        let Versioned { epoch, value: values } = self.read_values(&keys).await?;
+        for ((lookup, node), values) in
+            files.into_iter().zip(values.chunks(2)).filter(|(_, values)| values[0].is_some())
+        {
+            lookup.file = Some(FileState {
+                record: StoredRecord::decode(node, epoch, values[0].as_ref())?,
+                time_key: node.build_time_key(),
+                time_epoch: values[1].as_ref().map(|stored| stored.epoch),
+                is_being_written: self.find_write_interval(values[1].as_ref(), epoch) == WriteInterval::Open,
+            });
+        }
+        Ok(())
+    }
+
     /// Fails with a conflict if one of the directories is created or removed meanwhile.
     async fn look_up_items<'a>(&self, items: &[&'a TreeItem]) -> Result<Vec<Lookup<'a>>> {
         let paths: Vec<_> = items.iter().map(|item| item.split_names()).collect::<Result<_>>()?;
@@ -299,7 +352,14 @@ impl FileSystem {
                 (TreeItem::Marker(..), None) => [PRESENCE_AKEY, name].map(|akey| directory.build_marker_key(akey)),
                 _ => build_lookup_keys(directory, directory.locate_name(name), name)?,
             };
-            lookups.push(Lookup { directory, has_directory: missing_name.is_none(), name, keys, values: [None, None] });
+            lookups.push(Lookup {
+                directory,
+                has_directory: missing_name.is_none(),
+                name,
+                keys,
+                values: [None, None],
+                file: None,
+            });
         }
         let keys = Vec::from_iter(lookups.iter().flat_map(|lookup| lookup.keys.clone()));
         for (lookup, values) in lookups.iter_mut().zip(self.read_values(&keys).await?.value.chunks(2)) {

@@ -2,7 +2,7 @@
 //!
 //! That commit moves the directory's entry to [`DETACHED`], which no path reaches. Any number of processes may free such
 //! a tree. Each of their commits requires the entries that lead from there to its directory, so it cannot affect a
-//! directory to which a rollback has given a path again. The tree's top has no record, so no directory can enter or leave it.
+//! directory to which a rollback has given a path again. The tree's top has no record, so no node can enter it, and no directory leave it.
 
 use std::time::Duration;
 

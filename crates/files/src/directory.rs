@@ -251,6 +251,9 @@ impl FileSystem {
             };
             if node.kind == NodeKind::Directory && source_directory != target_directory {
                 transaction.change_parent(node, source_name, target_directory).await?;
+            } else if source_directory != target_directory {
+                // Otherwise a tree's deletion would destroy a file that was outside it at that time.
+                transaction.require_ancestors(Some(target_directory)).await?;
             }
             if node.kind == NodeKind::Directory {
                 transaction.put_value(&build_move_key(node.get_move_index()), &())?;

@@ -19,6 +19,7 @@ use crate::open_files::SharedState;
 use crate::read::ReadCache;
 use crate::reservation::ReservedRange;
 use crate::size::FileSize;
+use crate::times::NewTime;
 use crate::write_queue::{BlockBuilder, FileWrites, copy_bytes, create_write_buffer};
 use crate::write_time::TimeUpdate;
 use crate::{BufferLimits, Creator, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, ObservedNode, Result};
@@ -269,7 +270,7 @@ impl File {
     pub async fn export_handle(&self) -> Result<FileHandle> {
         if self.0.handle.is_writable {
             self.reserve_bytes(FILE_BYTES_MAX, true).await?;
-            if let Some(time_update) = self.start_time_update() {
+            if let Some(time_update) = self.start_time_update(None) {
                 time_update.await.map_err(|error| convert_data_error(&self.0.data, error.into()))?;
             }
             self.0.is_exported.store(true, Ordering::SeqCst);
@@ -436,7 +437,7 @@ impl File {
             self.0.synced_count.fetch_max(write_count, Ordering::SeqCst);
         };
         self.wait_for_writes().await.inspect_err(|_| record_sync())?;
-        *self.0.time_update.lock() = None;
+        self.end_time_update().await;
         self.invalidate_cache();
         if (is_modified || self.0.is_exported.load(Ordering::SeqCst)) && !self.0.is_attached {
             let update = |record: &mut Record| {
@@ -444,7 +445,7 @@ impl File {
                     self.apply_set_id_policy(record);
                 }
             };
-            self.0.file_system.update_record(self.get_node(), Some(None), update).await?;
+            self.0.file_system.update_record(self.get_node(), Some(NewTime::Current), update).await?;
         }
         record_sync();
         Ok(())

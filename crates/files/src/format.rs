@@ -79,8 +79,18 @@ pub(crate) type ModificationTime = Option<SystemTime>;
 pub(crate) enum StoredTime {
     ValueEpoch,
     Explicit(SystemTime),
-    Timestamped { put_time: Epoch, explicit_time: ModificationTime },
-    Dated { timestamp: Timestamp, explicit_time: ModificationTime },
+    Timestamped {
+        put_time: Epoch,
+        explicit_time: ModificationTime,
+    },
+    Dated {
+        timestamp: Timestamp,
+        explicit_time: ModificationTime,
+    },
+    /// Since format 7, the time that precedes a handle's writes. They may change the file for a further interval.
+    Unsynced {
+        timestamp: Timestamp,
+    },
 }
 
 /// When a value was put. Since format 6 it can also follow a [`Record`] in its value.

@@ -8,9 +8,10 @@ use epochstore_client::{Array, ArrayDefinition, Epoch, Error, OwnedArray, ReadPo
 use futures::future::try_join_all;
 
 use crate::error::reject_argument;
-use crate::format::{CHANGE_AKEY, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_dated_record};
+use crate::format::{CHANGE_AKEY, MODE_MASK, Node, NodeKind, Record, decode_dated_record};
 use crate::size::FileSize;
-use crate::times::find_modification_time;
+use crate::times::{NewTime, WriteInterval, find_modification_time};
+use crate::write_time::TIME_UPDATE_INTERVAL;
 use crate::{FileError, FileSystem, ObservedNode, Result};
 
 /// The properties of a node.
@@ -113,8 +114,13 @@ impl FileSystem {
             NodeKind::File => Some(self.find_size(node, record.clone(), Epoch::ZERO).await?),
             NodeKind::Directory | NodeKind::SymbolicLink => None,
         };
-        let modification_time = find_modification_time(&values[1..])?;
-        let change_time = self.load_change_time(values[0].as_ref(), &values[1..]).await?;
+        let mut modification_time = find_modification_time(&values[1..])?;
+        let mut change_time = self.load_change_time(values[0].as_ref(), &values[1..]).await?;
+        if self.find_write_interval(values[1].as_ref(), epoch) == WriteInterval::Ended {
+            // The writer may have failed after a write that followed a reader's copy.
+            modification_time += TIME_UPDATE_INTERVAL;
+            change_time = change_time.max(modification_time);
+        }
         let size = file_size.map_or(0, |size| size.byte_count);
         let observed = record.describe_node(node, size, modification_time, change_time);
         Ok((ObservedNode { shard_changes, ..observed }, file_size))
@@ -130,7 +136,7 @@ impl FileSystem {
             record.user_id = changes.user_id.or(record.user_id);
             record.group_id = changes.group_id.or(record.group_id);
         };
-        self.update_record(node, changes.modification_time.map(Some), update).await.map(drop)
+        self.update_record(node, changes.modification_time.map(NewTime::Explicit), update).await.map(drop)
     }
 
     /// Replaces the permission bits atomically with the result of `update`.
@@ -143,7 +149,7 @@ impl FileSystem {
     pub(crate) async fn update_record(
         &self,
         node: Node,
-        time: Option<ModificationTime>,
+        time: Option<NewTime>,
         update: impl Fn(&mut Record),
     ) -> Result<Versioned<Record>> {
         let (keys, start_epoch) = ([node.build_record_key(), node.build_time_key()], OnceLock::new());
@@ -161,8 +167,7 @@ impl FileSystem {
                 transaction.put_dated_record(node, &record)?;
             }
             let has_put_time = match time {
-                Some(None) => transaction.advance_time(&keys[1], values[1].as_ref(), start_epoch)?,
-                Some(explicit_time) => transaction.put_time(&keys[1], explicit_time).and(Ok(true))?,
+                Some(time) => transaction.advance_time(&keys[1], values[1].as_ref(), start_epoch, time)?,
                 None => false,
             };
             let epoch = if record != old_record || has_put_time { transaction.commit().await? } else { read_epoch };

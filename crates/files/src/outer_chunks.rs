@@ -110,7 +110,7 @@ impl FileSystem {
     async fn is_outside_stored_shape(&self, directory: Node, key: &[u8]) -> Result<bool> {
         let nodes = self.look_up_entries(&ARRAY_DOCUMENT_NAMES.map(|name| (directory, name))).await?;
         let Some(node) = nodes.into_iter().flatten().find(|node| node.kind == NodeKind::File) else { return Ok(false) };
-        let result = self.read_slice(node, |length| 0..length.min(DOCUMENT_BYTES_MAX)).await;
+        let result = self.read_slice(node, None, |length| 0..length.min(DOCUMENT_BYTES_MAX)).await;
         Ok(is_outer_chunk(&result.map_err(convert_removal_to_conflict)?.1, key) == Some(true))
     }
 }

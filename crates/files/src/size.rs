@@ -2,12 +2,15 @@
 //!
 //! Every commit that shortens a file puts its record. So between two epochs with the same record, the size only grows.
 
+use bytes::Bytes;
 use epochstore_client::{Epoch, Error, ReadPosition, Versioned};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::error::reject_argument;
 use crate::format::{FILE_BYTES_MAX, Record};
 use crate::metadata::{StoredRecord, convert_data_error};
+use crate::times::NewTime;
 use crate::transaction::Transaction;
 use crate::{FileError, FileSystem, Node, Result};
 
@@ -19,6 +22,19 @@ pub(crate) struct FileSize {
     /// The epoch at which the record was put.
     pub(crate) record_epoch: Epoch,
 }
+
+/// What an append or a truncation has read.
+pub(crate) struct SizeState {
+    pub(crate) record: Record,
+    /// The epoch of the last append.
+    pub(crate) append_epoch: Option<Epoch>,
+    pub(crate) size: FileSize,
+    time: Versioned<Option<Versioned<Bytes>>>,
+}
+
+/// The epoch at which the previous attempt of an append or a truncation has read the modification time.
+#[derive(Default)]
+pub(crate) struct TimeReadEpoch(Mutex<Option<Epoch>>);
 
 impl FileSystem {
     /// Returns the size at an epoch of at least `minimum`. `record` has just been read.
@@ -69,12 +85,15 @@ impl FileSystem {
         if size > FILE_BYTES_MAX {
             return Err(reject_argument(format!("size={size} exceeds {FILE_BYTES_MAX}")));
         }
-        self.retry_conflicts(|| self.try_truncate(node, size, may_shrink)).await
+        let time_epoch = TimeReadEpoch::default();
+        self.retry_conflicts(|| self.try_truncate(node, size, may_shrink, &time_epoch)).await
     }
 
-    async fn try_truncate(&self, node: Node, size: u64, may_shrink: bool) -> Result<()> {
+    async fn try_truncate(&self, node: Node, size: u64, may_shrink: bool, time_epoch: &TimeReadEpoch) -> Result<()> {
         let mut transaction = self.begin_transaction()?;
-        let (record, append_epoch, old_size) = transaction.read_size(node).await?;
+        let state = transaction.read_size(node).await?;
+        transaction.advance_size_time(node, &state, time_epoch)?;
+        let SizeState { record, append_epoch, size: old_size, .. } = state;
         let data = self.attach_reserved_data(node, &record, Epoch::ZERO)?;
         let is_shortened = size < old_size.byte_count;
         if is_shortened && !may_shrink {
@@ -93,20 +112,26 @@ impl FileSystem {
         if is_shortened || new_record != record {
             transaction.put_value(&node.build_record_key(), &new_record)?;
         }
-        transaction.put_time(&node.build_time_key(), None)?;
         transaction.commit().await.map(drop)
     }
 }
 
 impl Transaction<'_> {
-    /// Returns a file's record, the epoch of its last append, and its size. Only the record becomes a condition.
-    pub(crate) async fn read_size(&mut self, node: Node) -> Result<(Record, Option<Epoch>, FileSize)> {
-        let keys = [node.build_record_key(), node.build_append_key()];
+    /// Only the record becomes a condition.
+    pub(crate) async fn read_size(&mut self, node: Node) -> Result<SizeState> {
+        let keys = [node.build_record_key(), node.build_append_key(), node.build_time_key()];
         let Versioned { epoch, value: values } = self.file_system.read_values(&keys).await?;
         let record = StoredRecord::decode(node, epoch, values[0].as_ref())?;
         self.require_value(&keys[0], Some(record.write_epoch))?;
         let append_epoch = values[1].as_ref().map(|stored| stored.epoch);
         let size = self.file_system.find_size(node, record.clone(), append_epoch.unwrap_or_default()).await?;
-        Ok((record.value, append_epoch, size))
+        Ok(SizeState { record: record.value, append_epoch, size, time: Versioned { epoch, value: values[2].clone() } })
+    }
+
+    /// Advances the modification time without undoing a concurrent sync's. If a time has been stored since the previous
+    /// attempt, that one remains, so syncs cannot starve the call.
+    pub(crate) fn advance_size_time(&mut self, node: Node, state: &SizeState, previous: &TimeReadEpoch) -> Result<()> {
+        let start_epoch = previous.0.lock().replace(state.time.epoch).unwrap_or(state.time.epoch);
+        self.advance_time(&node.build_time_key(), state.time.value.as_ref(), start_epoch, NewTime::Current).map(drop)
     }
 }

@@ -10,12 +10,31 @@ use crate::format::{
     decode_value, encode_value,
 };
 use crate::transaction::Transaction;
+use crate::write_time::TIME_UPDATE_INTERVAL;
 use crate::{FileSystem, Result};
 
 /// A put time this close to the wall time replaces it, because it also orders the puts of different clients.
 const WALL_TIME_TOLERANCE: Duration = Duration::from_secs(1);
 /// A node's time does not descend by less than this, which exceeds the difference between two clients' wall times.
 const BACKWARD_STEP_MIN: Duration = Duration::from_secs(10);
+
+/// The time that [`Transaction::advance_time`] or [`FileSystem::update_record`] stores.
+#[derive(Clone, Copy)]
+pub(crate) enum NewTime {
+    Explicit(SystemTime),
+    Current,
+    /// The current time, which also covers the writes that end within [`TIME_UPDATE_INTERVAL`].
+    Unsynced,
+}
+
+/// Whether writes may have followed the value of a file's time key without replacing it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteInterval {
+    None,
+    /// Further ones may still follow.
+    Open,
+    Ended,
+}
 
 impl Timestamp {
     /// Returns the timestamp of a put that replaces a value with the `previous` one.
@@ -77,6 +96,19 @@ impl FileSystem {
         self.create_timestamp(Timestamp::default()).to_system_time()
     }
 
+    /// Returns the state of the value of a time key that was read at `read_epoch`.
+    pub(crate) fn find_write_interval(&self, stored: Option<&Versioned<Bytes>>, read_epoch: Epoch) -> WriteInterval {
+        let Some((epoch, Ok(StoredTime::Unsynced { timestamp }))) =
+            stored.map(|stored| (stored.epoch, decode_value(&stored.value)))
+        else {
+            return WriteInterval::None;
+        };
+        let session = self.get_container().get_pool().get_session();
+        let current_time = self.snapshot_epoch.unwrap_or_else(|| session.get_clock().max(read_epoch)).to_unix_time();
+        let end_time = epoch.min(timestamp.put_time).to_unix_time() + TIME_UPDATE_INTERVAL + WALL_TIME_TOLERANCE;
+        if current_time < end_time { WriteInterval::Open } else { WriteInterval::Ended }
+    }
+
     /// Like [`find_change_time`], but a rollback counts with the time that it has stored.
     pub(crate) async fn load_change_time(
         &self,
@@ -116,43 +148,47 @@ impl Transaction<'_> {
 
     /// Puts the time key of a node, or the change key of a shard.
     pub(crate) fn put_time(&mut self, key: &Key, explicit_time: ModificationTime) -> Result<Timestamp> {
-        self.put_time_after(key, explicit_time, Timestamp::default())
+        self.put_time_after(key, explicit_time.map_or(NewTime::Current, NewTime::Explicit), Timestamp::default())
     }
 
     /// Replaces the `stored` value of a time key with a later time, on the condition that it is unchanged. Returns `false`
     /// and puts nothing if another client has stored a time after `start_epoch`, so that conflicts end after two commits.
+    /// An explicit `time` has no condition.
     pub(crate) fn advance_time(
         &mut self,
         key: &Key,
         stored: Option<&Versioned<Bytes>>,
         start_epoch: Epoch,
+        time: NewTime,
     ) -> Result<bool> {
+        if let NewTime::Explicit(explicit_time) = time {
+            return self.put_time(key, Some(explicit_time)).and(Ok(true));
+        }
         let previous_time = stored.map(decode_time).transpose()?.unwrap_or_default().0.timestamp;
         if stored.is_some_and(|stored| stored.epoch.min(previous_time.put_time) > start_epoch) {
             return Ok(false);
         }
         self.require_value(key, stored.map(|stored| stored.epoch))?;
-        self.put_time_after(key, None, previous_time).and(Ok(true))
+        self.put_time_after(key, time, previous_time).and(Ok(true))
     }
 
-    fn put_time_after(
-        &mut self,
-        key: &Key,
-        explicit_time: ModificationTime,
-        previous_time: Timestamp,
-    ) -> Result<Timestamp> {
+    fn put_time_after(&mut self, key: &Key, time: NewTime, previous_time: Timestamp) -> Result<Timestamp> {
         let timestamp = self.file_system.create_timestamp(previous_time);
-        self.put_value(key, &StoredTime::Dated { timestamp, explicit_time }).and(Ok(timestamp))
+        let value = match time {
+            NewTime::Explicit(time) => StoredTime::Dated { timestamp, explicit_time: Some(time) },
+            NewTime::Current => StoredTime::Dated { timestamp, explicit_time: None },
+            NewTime::Unsynced => StoredTime::Unsynced { timestamp },
+        };
+        self.put_value(key, &value).and(Ok(timestamp))
     }
 }
 
 /// Returns the time that follows from the values of a node's time key and change keys.
 pub(crate) fn find_modification_time(values: &[Option<Versioned<Bytes>>]) -> Result<SystemTime> {
     let (mut last_commit, mut last_put) = ((Epoch::ZERO, (PutTime::default(), None)), PutTime::default());
-    for stored in values.iter().flatten() {
-        let time = decode_time(stored)?;
+    for (epoch, time) in remove_outdated_copies(decode_times(values)?) {
         // After a rollback the epochs are equal, and the put times decide.
-        (last_commit, last_put) = (last_commit.max((stored.epoch, time)), last_put.max(time.0));
+        (last_commit, last_put) = (last_commit.max((epoch, time)), last_put.max(time.0));
     }
     let (epoch, (put, explicit_time)) = last_commit;
     let last_put_time = last_put.timestamp.put_time;
@@ -173,12 +209,30 @@ fn find_last_change(
 ) -> Result<(PutTime, Epoch)> {
     let dated_record = record.map(|stored| decode_dated_record(&stored.value)).transpose()?;
     let timestamp = dated_record.unwrap_or_default().1;
-    let mut last_put = PutTime { timestamp, is_dated: timestamp != Timestamp::default() };
-    let mut last_epoch = record.map_or(Epoch::ZERO, |stored| stored.epoch);
-    for stored in time_values.iter().flatten() {
-        (last_put, last_epoch) = (last_put.max(decode_time(stored)?.0), last_epoch.max(stored.epoch));
-    }
+    let record_put = PutTime { timestamp, is_dated: timestamp != Timestamp::default() };
+    let mut times = decode_times(time_values)?;
+    times.push((record.map_or(Epoch::ZERO, |stored| stored.epoch), (record_put, None)));
+    let last_epoch = times.iter().map(|(epoch, _)| *epoch).max().unwrap_or_default();
+    let last_put = remove_outdated_copies(times).map(|(_, (put, _))| put).max().unwrap_or_default();
     Ok((last_put, last_epoch))
+}
+
+/// A value's epoch, and the result of [`decode_time`].
+type CommittedTime = (Epoch, (PutTime, ModificationTime));
+
+fn decode_times(values: &[Option<Versioned<Bytes>>]) -> Result<Vec<CommittedTime>> {
+    values.iter().flatten().map(|stored| Ok((stored.epoch, decode_time(stored)?))).collect()
+}
+
+/// A put time above its own commit's epoch was restored from a pool whose time was ahead. It cannot be compared with this
+/// pool's put times, so their wall times decide.
+fn remove_outdated_copies(times: Vec<CommittedTime>) -> impl Iterator<Item = CommittedTime> {
+    let is_copy = |(epoch, (put, _)): &CommittedTime| {
+        put.timestamp.put_time.to_unix_time() > epoch.to_unix_time() + WALL_TIME_TOLERANCE
+    };
+    let get_wall_time = |(_, (put, _)): &CommittedTime| put.timestamp.get_wall_time();
+    let last_own_time = times.iter().filter(|time| !is_copy(time)).map(get_wall_time).max();
+    times.into_iter().filter(move |time| !is_copy(time) || Some(get_wall_time(time)) >= last_own_time)
 }
 
 /// Returns the bytes that give a copy of the file tree's value at `akey` the same time, although it has another epoch.
@@ -206,6 +260,7 @@ fn decode_time(stored: &Versioned<Bytes>) -> Result<(PutTime, ModificationTime)>
         StoredTime::Explicit(time) => (convert_undated(stored.epoch), Some(time)),
         StoredTime::Timestamped { put_time, explicit_time } => (convert_undated(put_time), explicit_time),
         StoredTime::Dated { timestamp, explicit_time } => (PutTime { timestamp, is_dated: true }, explicit_time),
+        StoredTime::Unsynced { timestamp } => (PutTime { timestamp, is_dated: true }, None),
     })
 }
 

@@ -7,7 +7,7 @@ use epochstore_client::{Epoch, Error, ReadPosition};
 use futures::{StreamExt, TryStreamExt, join, stream};
 
 use crate::error::quote_name;
-use crate::metadata::convert_data_error;
+use crate::metadata::{StoredRecord, convert_data_error};
 use crate::paths::split_path;
 use crate::unfinished_resize::is_guarded_name;
 use crate::{FILE_BYTES_MAX, FileError, FileSystem, Node, Result, TreeItem};
@@ -40,19 +40,23 @@ impl FileSystem {
             Ok(Some((node, label)))
         };
         let Some((node, label)) = ignore_stale_read(look_up_file.await)? else { return Ok(None) };
-        Ok(self.read_short_slice(node, label, |length| 0..length).await?.map(|(_, bytes)| (node, bytes)))
+        Ok(self.read_short_slice(node, label, None, |length| 0..length).await?.map(|(_, bytes)| (node, bytes)))
     }
 
     /// Returns the length of the file `node`, and the bytes that `select_range` selects for it, at one epoch. `None` is as
-    /// in [`Self::read_short_file`].
+    /// in [`Self::read_short_file`]. `record` saves a request if it has just been read.
     pub(crate) async fn read_short_slice(
         &self,
         node: Node,
         label: String,
+        record: Option<StoredRecord>,
         select_range: impl Fn(usize) -> Range<usize>,
     ) -> Result<Option<(usize, Vec<u8>)>> {
         let read = async {
-            let record = self.read_record(node).await?;
+            let record = match record {
+                Some(record) => record,
+                None => self.read_record(node).await?,
+            };
             let size = self.find_size(node, record.clone(), Epoch::ZERO).await?;
             let range = select_range(size.byte_count as usize);
             if range.len() > SHORT_FILE_BYTES_MAX {

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use epochstore_client::{DataTracker, Error, Predecessor, Reservation, WriteBudget, WriteBuffer, WriteRegion};
 use epochstore_stripe::Buffer;
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -44,6 +45,12 @@ pub(crate) struct BlockBuilder {
     /// The length of the previous block, which predicts that of the next.
     previous_block_bytes: usize,
     has_backlog: bool,
+}
+
+impl BlockBuilder {
+    pub(crate) fn has_block(&self) -> bool {
+        self.filling.is_some()
+    }
 }
 
 struct Block {
@@ -277,7 +284,7 @@ impl File {
             for (offset, bytes) in &pieces {
                 batch.write_array(&data, &[(*offset..offset + bytes.len() as u64).into()], bytes.clone())?;
             }
-            let predecessors = self.start_time_update().into_iter().chain(predecessor.clone());
+            let predecessors = self.start_time_update(Some(end)).into_iter().chain(predecessor.clone());
             let predecessor = predecessors.reduce(|first, second| first.and_then(|()| second).boxed().shared());
             let result = batch.commit_after(predecessor).await;
             // The next attempt's reservation tells a removal from a rollback.
@@ -285,6 +292,10 @@ impl File {
         };
         let result = self.0.file_system.retry_conflicts(commit).await;
         self.invalidate_read_ahead();
+        if result.is_ok() {
+            // The commit may have outlasted the interval of its time.
+            OptionFuture::from(self.start_time_update(None)).await;
+        }
         match result {
             Err(FileError::Store(error)) => Err(convert_data_error(&self.0.data, error)),
             result => result.map(drop),

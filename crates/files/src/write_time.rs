@@ -8,22 +8,31 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::time::Instant;
 
+use crate::times::NewTime;
 use crate::{File, FileError};
 
-/// One stored time covers the writes that begin within this interval, and before the next sync.
-const TIME_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
+/// One stored time covers the writes that end within this interval, and before the next sync. If neither replaces it, the
+/// file's time becomes the end of the interval.
+pub(crate) const TIME_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A handle's latest update of the modification time.
 pub(crate) struct TimeUpdate {
     start_time: Instant,
-    /// `None` if the time was part of another commit.
-    commit: Option<Predecessor>,
+    source: TimeSource,
+}
+
+enum TimeSource {
+    Commit(Predecessor),
+    /// The commit that has created or emptied the file. It covers writes beyond `written_end`, which change the size.
+    EmptyState {
+        written_end: u64,
+    },
 }
 
 impl TimeUpdate {
     fn is_valid(&self) -> bool {
         self.start_time.elapsed() < TIME_UPDATE_INTERVAL
-            && !matches!(self.commit.as_ref().and_then(Predecessor::peek), Some(Err(_)))
+            && !matches!(&self.source, TimeSource::Commit(commit) if matches!(commit.peek(), Some(Err(_))))
     }
 }
 
@@ -31,32 +40,54 @@ impl File {
     /// Records that a call which began at `start_time` has created or emptied this file. Its modification time also
     /// covers the first writes, because they change the size.
     pub fn record_empty_state(&self, start_time: Instant) {
-        *self.0.time_update.lock() = Some(TimeUpdate { start_time, commit: None });
+        *self.0.time_update.lock() = Some(TimeUpdate { start_time, source: TimeSource::EmptyState { written_end: 0 } });
     }
 
     /// Stores the modification time that the commit of this handle's queued writes would. A failure is left to that commit.
-    pub async fn store_write_time(&self) {
-        OptionFuture::from(self.start_time_update()).await;
+    pub async fn store_queued_time(&self) {
+        let queue = self.0.queue.lock().await;
+        let has_writes = queue.has_block() || self.0.writes.count_pending_writes() > 0;
+        let update = has_writes.then(|| self.start_time_update(None)).flatten();
+        drop(queue);
+        OptionFuture::from(update).await;
     }
 
-    /// Returns the update of the modification time for which a write's commit must wait, unless that has succeeded.
-    pub(crate) fn start_time_update(&self) -> Option<Predecessor> {
+    /// Makes the next write store a time. It waits for an update in flight, which would replace the caller's.
+    pub(crate) async fn end_time_update(&self) {
+        let update = {
+            let _queue = self.0.queue.lock().await;
+            self.0.time_update.lock().take()
+        };
+        if let Some(TimeUpdate { source: TimeSource::Commit(commit), .. }) = update {
+            let _ = commit.await;
+        }
+    }
+
+    /// Returns the update of the modification time for which a commit that ends at `write_end` must wait, unless that has succeeded.
+    pub(crate) fn start_time_update(&self, write_end: Option<u64>) -> Option<Predecessor> {
         if self.0.is_attached {
             return None;
         }
         let mut update = self.0.time_update.lock();
-        if let Some(update) = update.as_ref().filter(|update| update.is_valid()) {
-            return update.commit.clone().filter(|commit| commit.peek() != Some(&Ok(())));
+        match update.as_mut().filter(|update| update.is_valid()).map(|update| &mut update.source) {
+            Some(TimeSource::Commit(commit)) => return (commit.peek() != Some(&Ok(()))).then(|| commit.clone()),
+            Some(TimeSource::EmptyState { written_end }) if write_end.is_none_or(|end| end > *written_end) => {
+                *written_end = write_end.unwrap_or(*written_end);
+                return None;
+            }
+            _ => {}
         }
         let (file_system, node) = (self.0.file_system.clone(), self.get_node());
         // The task runs during the transfer of the write's fragments.
-        let task = tokio::spawn(async move { file_system.update_record(node, Some(None), |_| {}).await });
+        let task = tokio::spawn(async move { file_system.update_record(node, Some(NewTime::Unsynced), |_| {}).await });
         let commit = task.map(|result| match result {
             Ok(Ok(_)) => Ok(()),
             Ok(Err(FileError::Store(error))) => Err(error.into()),
             Ok(Err(removal)) => Err(Error::NotFound(removal.to_string()).into()),
             Err(error) => Err(Error::Unavailable(format!("the modification time was not stored: {error}")).into()),
         });
-        update.insert(TimeUpdate { start_time: Instant::now(), commit: Some(commit.boxed().shared()) }).commit.clone()
+        let commit = commit.boxed().shared();
+        *update = Some(TimeUpdate { start_time: Instant::now(), source: TimeSource::Commit(commit.clone()) });
+        Some(commit)
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,7 +19,7 @@ use crate::locations::Location;
 use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
 use crate::permission_checks::FileOrigin;
-use crate::permissions::clear_set_id_bits;
+use crate::permissions::{OTHER_BITS, clear_set_id_bits};
 use crate::read_calls::PartialRead;
 use crate::state::{print_error, report_error};
 use crate::transfers::{PartialAppend, ReadTarget, WriteTarget};
@@ -52,8 +51,9 @@ pub(crate) struct Inode {
     pub(crate) kernel_size: Mutex<KernelSize>,
     /// Held from a change of `kernel_size` to the end of its notifications, so that no reply overtakes those.
     notification_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Whether replies have had different modes, owners or groups.
-    has_changed_permissions: AtomicBool,
+    /// Once replies have had different modes, owners or groups: each bit that the kernel may grant without membership of
+    /// the current group.
+    earlier_other_bits: Mutex<Option<u16>>,
     /// Shared while a close or sync stores the modification time, and exclusive while a call sets one.
     pub(crate) time_lock: tokio::sync::RwLock<()>,
     /// Concurrent reloads of the kernel's size would make it ignore each other's replies.
@@ -123,7 +123,7 @@ impl Inode {
             notifier,
             kernel_size: Mutex::default(),
             notification_lock: Default::default(),
-            has_changed_permissions: AtomicBool::new(false),
+            earlier_other_bits: Mutex::default(),
             time_lock: Default::default(),
             size_reload_lock: Default::default(),
             alias_token: Arc::default(),
@@ -335,8 +335,12 @@ impl Inode {
             self.invalidate_caches().await;
         }
         let get_permissions = |attributes: FileAttr| (attributes.perm, attributes.uid, attributes.gid);
-        if previous.is_some_and(|(_, previous)| get_permissions(previous) != get_permissions(attributes)) {
-            self.has_changed_permissions.store(true, Ordering::SeqCst);
+        if let Some((_, previous)) =
+            previous.filter(|&(_, previous)| get_permissions(previous) != get_permissions(attributes))
+        {
+            let has_same_owners = (previous.uid, previous.gid) == (attributes.uid, attributes.gid);
+            *self.earlier_other_bits.lock().get_or_insert(0) |=
+                if has_same_owners { previous.perm & OTHER_BITS } else { OTHER_BITS };
         }
         *self.attributes.lock() = Some((read_time, attributes));
         Ok(attributes)
@@ -351,10 +355,10 @@ impl Inode {
         }
     }
 
-    /// Returns the latest attributes, if the kernel may still have another mode, owner or group.
-    pub(crate) fn get_changed_permissions(&self) -> Option<FileAttr> {
+    /// Returns the latest attributes and `earlier_other_bits`, if the kernel may still have another mode, owner or group.
+    pub(crate) fn get_changed_permissions(&self) -> Option<(FileAttr, u16)> {
         let (_, attributes) = (*self.attributes.lock())?;
-        self.has_changed_permissions.load(Ordering::SeqCst).then_some(attributes)
+        Some((attributes, (*self.earlier_other_bits.lock())?))
     }
 
     /// Raises the kernel's size to that of the latest attributes. `excludes_writes` returns whether no write of this

@@ -20,6 +20,7 @@ const CAP_FOWNER: u32 = 3;
 const READ_BIT: u16 = 4;
 const WRITE_BIT: u16 = 2;
 const EXECUTE_BIT: u16 = 1;
+pub(crate) const OTHER_BITS: u16 = 0o7;
 /// The kernel adds this to the flags with which `execve` opens a program.
 const FMODE_EXEC: i32 = 0x20;
 
@@ -29,6 +30,8 @@ pub(crate) struct Credentials {
     group_id: Option<u32>,
     /// `None` if the caller is in another PID namespace.
     supplementary_group_ids: Option<Vec<u32>>,
+    /// The kernel has admitted the call. If it requires a bit beyond these, the caller is in the file's group.
+    non_member_bits: u16,
     capabilities: u64,
     /// The owners to whose files `capabilities` apply, or `None` for a caller in this process's user namespace.
     mapped_user_ids: Option<Vec<Range<u64>>>,
@@ -53,7 +56,8 @@ impl Credentials {
             _ if self.user_id == attributes.uid => grants_access(6),
             _ if self.group_id == Some(attributes.gid) => grants_access(3),
             Some(group_ids) => grants_access(if group_ids.contains(&attributes.gid) { 3 } else { 0 }),
-            None => grants_access(3) || grants_access(0),
+            None if required_bits & !(self.non_member_bits | attributes.perm) != 0 => grants_access(3),
+            None => grants_access(3) && grants_access(0),
         };
         let is_privileged = self.has_capability(CAP_DAC_OVERRIDE, attributes.uid)
             || (required_bits == READ_BIT && self.has_capability(CAP_DAC_READ_SEARCH, attributes.uid));
@@ -101,6 +105,7 @@ impl MountState {
             user_id,
             group_id: context.gid(),
             supplementary_group_ids: find_field("Groups:").map(parse_ids),
+            non_member_bits: OTHER_BITS,
             capabilities,
             mapped_user_ids: user_map
                 .filter(|user_map| std::fs::read_to_string("/proc/self/uid_map").ok().as_ref() != Some(user_map))
@@ -114,8 +119,8 @@ impl MountState {
         context: &RequestContext,
         inode: &Inode,
     ) -> Option<(Credentials, FileAttr)> {
-        let attributes = inode.get_changed_permissions()?;
-        Some((self.read_credentials(context).await?, attributes))
+        let (attributes, non_member_bits) = inode.get_changed_permissions()?;
+        Some((Credentials { non_member_bits, ..self.read_credentials(context).await? }, attributes))
     }
 
     /// Returns the file system for a removal or rename. The kernel has checked only the nodes of its earlier lookups.

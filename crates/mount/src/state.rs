@@ -329,7 +329,7 @@ impl MountState {
         let queued_end = OptionFuture::from(writer.as_ref().map(File::find_queued_end)).await;
         if let Some(writer) = writer.filter(|_| queued_end > Some(0)) {
             // This host already reads the queued bytes.
-            writer.store_write_time().await;
+            writer.store_queued_time().await;
         }
         let mut observed = self.file_system.observe_node(inode.node).await.map_err(report_error)?;
         observed.metadata.size = observed.metadata.size.max(queued_end.unwrap_or(0));
