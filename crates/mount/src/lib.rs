@@ -6,10 +6,12 @@ mod caller;
 mod directory_attributes;
 mod directory_moves;
 mod exit_lock;
+mod failed_changes;
 mod free_space;
 mod inode;
 mod interrupts;
 mod kernel_size;
+mod local_locks;
 mod locations;
 mod lookups;
 mod lost_writes;
@@ -29,6 +31,8 @@ mod write_calls;
 
 use std::io;
 use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
 
 use epochstore_client::Container;
 use epochstore_files::{BufferLimits, FileSystem, MountSource};
@@ -38,6 +42,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::backing_files::BackingFiles;
+use crate::local_locks::LocalLocks;
 use crate::notifications::KernelNotifier;
 use crate::operations::Operations;
 use crate::state::MountState;
@@ -55,7 +60,7 @@ pub struct MountOptions {
     /// Admits users other than the one who mounts.
     pub allows_other_users: bool,
     /// Grants `flock` and `fcntl` locks, which GROMACS and SQLite need. It is off because they exclude only this mount's
-    /// processes; turn it on if no two hosts lock one file. See `journal/mount.md`.
+    /// processes, so a container admits one such writable mount. See `journal/mount.md`.
     pub has_local_locks: bool,
     /// Queues writes until a sync, close or rename, and caches reads until an open, which makes short calls over 10 times as
     /// fast. It is off because hosts that share a file without syncing would read old bytes and reorder their writes; turn
@@ -71,13 +76,50 @@ pub async fn serve_mount(
     options: &MountOptions,
     termination: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let snapshot = options.snapshot.as_deref();
+    let (snapshot, mut termination) = (options.snapshot.as_deref(), pin!(termination));
+    container.get_pool().get_session().track_unknown_commits();
     let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
-    let config = build_config(&MountSource::new(&file_system, snapshot), file_system.is_writable(), options);
-    let state = MountState::new(file_system, directory.canonicalize()?, options.has_write_back);
+    let state = MountState::new(file_system.clone(), directory.canonicalize()?, options.has_write_back);
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
+    if !(options.has_local_locks && file_system.is_writable()) {
+        return run_session(&state, directory, options, termination).await;
+    }
+    let locks = tokio::select! {
+        result = LocalLocks::acquire_lease(file_system) => result?,
+        () = &mut termination => return Ok(()),
+    };
+    let locks = state.local_locks.get_or_init(|| locks);
+    let (loss_sender, loss_receiver) = oneshot::channel();
+    let renewal = async {
+        let _ = loss_sender.send(locks.renew_lease().await);
+        std::future::pending().await
+    };
+    let mut lease_result = Ok(());
+    let termination = async {
+        tokio::select! {
+            () = termination => {}
+            Ok(error) = loss_receiver => lease_result = Err(error),
+        }
+    };
+    // The renewals continue while the exit commits the queued writes.
+    let result = tokio::select! {
+        result = run_session(&state, directory, options, termination) => result,
+        result = renewal => result,
+    };
+    locks.release_lease().await;
+    lease_result.and(result)
+}
+
+async fn run_session(
+    state: &Arc<MountState>,
+    directory: &Path,
+    options: &MountOptions,
+    termination: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let (snapshot, file_system) = (options.snapshot.as_deref(), &state.file_system);
+    let config = build_config(&MountSource::new(file_system, snapshot), file_system.is_writable(), options);
     if snapshot.is_none() {
         // Without backing files, a mapping restricts its file's size instead.
         let start_session = |state| tokio::task::spawn_blocking(move || BackingFiles::start_session(state).ok());

@@ -112,6 +112,7 @@ impl MountState {
         name: &OsStr,
     ) -> Result<(FileAttr, InodeReference<'_>)> {
         let parent = self.get_node(parent_id)?;
+        self.fence_failed_changes(parent).await?;
         // All threads outside this PID namespace have the id 0.
         let (history, thread_id) = (&self.lookup_history, context.pid());
         let _running_guard = history.running_lookups.lock().subscribe();

@@ -33,6 +33,7 @@ impl MountState {
             return;
         };
         write_back.suspend_queueing();
+        self.record_failed_change(node);
         let inode = self.get_inode(INodeNo(node.get_inode_number()));
         let path_nodes = inode.map_or_else(|_| vec![node], |inode| self.list_path_nodes(&inode));
         self.incomplete_files.0.lock().entry(node).or_insert_with(|| {

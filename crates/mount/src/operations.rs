@@ -68,7 +68,7 @@ impl Operations {
             result.map_err(report_error)
         };
         let read_time = Instant::now();
-        let observed = self.state.run_change(context, Repetition::Unsafe, create).await?;
+        let observed = self.state.run_change(context, Repetition::Unsafe, &[parent], create).await?;
         // This reads nothing from the pool: `ESTALE` for a removed node would make the kernel create it again.
         let build_reply = async {
             let (reference, file_system) = (self.state.add_reference(observed.metadata.node)?, &self.state.file_system);
@@ -144,7 +144,7 @@ impl Operations {
                 state.file_system.update_mode(target.node, clear_set_id_bits).await.map_err(report_error)?;
                 state.truncate_file(&target, 0).await
             };
-            self.state.run_change(context, repetition, truncate).await?;
+            self.state.run_change(context, repetition, &[inode.node], truncate).await?;
             attributes = run_cancellable(context, repetition, self.state.read_attributes(&inode)).await?;
         }
         let descriptor =
@@ -238,7 +238,7 @@ impl Operations {
             }
             Ok(())
         };
-        self.state.run_change(context, Repetition::Unsafe, remove).await
+        self.state.run_change(context, Repetition::Unsafe, &[parent], remove).await
     }
 }
 
@@ -354,6 +354,7 @@ impl AsyncFilesystem for Operations {
                 _ => None,
             },
         };
+        let node = inode.node;
         let change = |state: Arc<MountState>| async move {
             // Waiting for this lock can fail a truncation, so it precedes the commit.
             let early_guard = match size.is_some() && state.backing_files.lock().is_none() {
@@ -384,7 +385,7 @@ impl AsyncFilesystem for Operations {
             Ok((read_time, updated, inode, early_guard))
         };
         let (read_time, updated, inode, early_guard) =
-            self.state.run_change(context, Repetition::Unsafe, change).await?;
+            self.state.run_change(context, Repetition::Unsafe, &[node], change).await?;
         let guard = match early_guard {
             Some(guard) => guard,
             None => inode.lock_notifications().await,
@@ -495,7 +496,7 @@ impl AsyncFilesystem for Operations {
             }
             Ok(())
         };
-        self.state.run_change(context, Repetition::Unsafe, rename).await
+        self.state.run_change(context, Repetition::Unsafe, &[parent, new_parent], rename).await
     }
 
     async fn create(
@@ -622,7 +623,10 @@ impl AsyncFilesystem for Operations {
         }
         let length = length.min(COPY_BYTES_MAX) as usize;
         let mut buffer = Buffer::allocate(length);
-        let read = source.read_bytes(source_handle, source_offset, &mut buffer.as_mut()[..length]);
+        let read = async {
+            self.state.prepare_access(source.node).await?;
+            source.read_bytes(source_handle, source_offset, &mut buffer.as_mut()[..length]).await
+        };
         let (byte_count, clears_set_id_bits) = (run_query(context, read).await?, context.uid() != Some(0));
         if byte_count == 0 {
             return Ok(0);
@@ -665,6 +669,7 @@ impl AsyncFilesystem for Operations {
 
     async fn fsync(&self, context: &RequestContext, number: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
         let inode = self.state.get_inode(number)?;
+        let node = inode.node;
         let sync = |state: Arc<MountState>| async move {
             state.commit_queue(&inode, handle).await?;
             state.check_lost_writes(inode.node)?;
@@ -675,7 +680,7 @@ impl AsyncFilesystem for Operations {
             drop(guard);
             inode.check_mappings(handle).await.and(Ok(inode))
         };
-        let inode = self.state.run_change(context, Repetition::Safe, sync).await?;
+        let inode = self.state.run_change(context, Repetition::Safe, &[node], sync).await?;
         // The caller holds the inode's lock. `lseek` repeats a failed update.
         run_query(context, self.state.synchronize_size(context, &inode, || true).map(|_| Ok(()))).await
     }
@@ -698,7 +703,10 @@ impl AsyncFilesystem for Operations {
             Some(listing) => listing,
             None => {
                 let inode = self.state.get_inode(number)?;
-                let query = async { self.state.file_system.list_entries(inode.node).await.map_err(report_error) };
+                let query = async {
+                    self.state.fence_failed_changes(inode.node).await?;
+                    self.state.file_system.list_entries(inode.node).await.map_err(report_error)
+                };
                 let entries = run_query(context, query).await?;
                 let links = [(".", inode.node), ("..", inode.location.lock().parent)];
                 let links = links.map(|(name, node)| DirectoryEntry { name: name.into(), node });

@@ -20,9 +20,11 @@ use crate::backing_files::BackingFiles;
 use crate::blocking_calls::BlockingCalls;
 use crate::directory_attributes::DIRECTORY_ATTRIBUTE_LIFETIME;
 use crate::exit_lock::ExitLock;
+use crate::failed_changes::FailedChanges;
 use crate::free_space::FreeSpace;
 use crate::inode::Inode;
 use crate::interrupts::{DetachedChanges, Repetition, wait_for_interruption};
+use crate::local_locks::LocalLocks;
 use crate::lookups::LookupHistory;
 use crate::lost_writes::IncompleteFiles;
 use crate::notifications::KernelNotifier;
@@ -65,6 +67,9 @@ pub(crate) struct MountState {
     pub(crate) write_back: Option<WriteBack>,
     pub(crate) incomplete_files: IncompleteFiles,
     pub(crate) free_space: FreeSpace,
+    pub(crate) failed_changes: FailedChanges,
+    /// Set before the first request of a writable mount with `--local-locks`.
+    pub(crate) local_locks: OnceLock<LocalLocks>,
     next_handle: AtomicU64,
     /// Each inode with the count of its references. Those to a replacement id also count for the inode number.
     inodes: Mutex<HashMap<INodeNo, (Arc<Inode>, u64)>>,
@@ -124,6 +129,8 @@ impl MountState {
             write_back: has_write_back.then(WriteBack::default),
             incomplete_files: IncompleteFiles::default(),
             free_space: FreeSpace::default(),
+            failed_changes: FailedChanges::default(),
+            local_locks: OnceLock::new(),
             next_handle: AtomicU64::new(0),
             inodes: Mutex::new([(INodeNo::ROOT, (Arc::new(Inode::new(Node::ROOT, None)), 1))].into()),
             subdirectories: Mutex::default(),
@@ -213,16 +220,34 @@ impl MountState {
         (!self.open_files.lock().contains_key(&node)).then_some((guard, reference))
     }
 
-    /// Runs a call that changes the pool, until it ends or a signal interrupts it. Fails with `ENOTCONN` during the exit.
+    /// Runs a call that changes `nodes` or their entries, until it ends or a signal interrupts it. Fails with `ENOTCONN` during the exit.
     pub(crate) async fn run_change<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         self: &Arc<Self>,
         context: &RequestContext,
         repetition: Repetition,
+        nodes: &[Node],
         change: impl FnOnce(Arc<Self>) -> F,
     ) -> Result<T> {
         let _guard = self.change_lock.acquire_guard()?;
         let interruption = wait_for_interruption(context, repetition);
-        self.detached_changes.run_change(interruption, change(self.clone()).boxed()).await
+        let (state, nodes, change) = (self.clone(), nodes.to_vec(), change(self.clone()).boxed());
+        let change = async move {
+            for &node in &nodes {
+                state.prepare_access(node).await?;
+            }
+            let result = change.await;
+            if result.as_ref().is_err_and(|&errno| errno == Errno::EIO) {
+                nodes.into_iter().for_each(|node| state.record_failed_change(node));
+            }
+            result
+        };
+        self.detached_changes.run_change(interruption, change).await
+    }
+
+    /// Precedes each change of `node`, and each read of its bytes.
+    pub(crate) async fn prepare_access(&self, node: Node) -> Result<()> {
+        self.fence_failed_changes(node).await?;
+        OptionFuture::from(self.local_locks.get().map(LocalLocks::wait_for_lease)).await.unwrap_or(Ok(()))
     }
 
     /// Returns the page cache for a new descriptor of `inode`, or `None` in a snapshot.
@@ -302,6 +327,7 @@ impl MountState {
 
     pub(crate) async fn truncate_file(&self, inode: &Inode, size: u64) -> Result<()> {
         inode.wait_for_writes().await;
+        self.fence_failed_changes(inode.node).await?;
         let file = match inode.get_writer() {
             Some(file) => file,
             None => self.file_system.open_node(inode.node, true).await.map_err(report_error)?,
@@ -321,6 +347,7 @@ impl MountState {
     }
 
     pub(crate) async fn fetch_attributes(&self, inode: &Inode) -> Result<FileAttr> {
+        self.fence_failed_changes(inode.node).await?;
         if inode.node.get_kind() == NodeKind::Directory {
             return Ok(self.record_observation(inode, self.observe_directory(inode).await?));
         }

@@ -62,6 +62,7 @@ impl Inode {
         let mut buffer = Buffer::allocate(length as usize);
         let bytes = &mut buffer.as_mut()[..length as usize];
         let read = async {
+            state.prepare_access(self.node).await?;
             match target {
                 ReadTarget::CallerBuffer if state.is_cached_read(open_flags) => {
                     return self.read_cached_bytes(handle, offset, bytes).await;
@@ -195,7 +196,7 @@ impl MountState {
                 }
             }
         };
-        let size = match self.run_change(context, Repetition::Unsafe, write).await? {
+        let size = match self.run_change(context, Repetition::Unsafe, &[inode.node], write).await? {
             Ok(success) => return Ok(success),
             Err(size) => size,
         };

@@ -61,7 +61,7 @@ impl MountState {
         data: Bytes,
         clears_set_id_bits: bool,
     ) -> Result<ExitGuard> {
-        let (reader, queue) = (inode.get_reader(handle)?, inode.get_queue(handle)?);
+        let (reader, queue, node) = (inode.get_reader(handle)?, inode.get_queue(handle)?, inode.node);
         let (previous_size, end) = (inode.kernel_size.lock().get_latest(), offset + data.len() as u64);
         inode.begin_size_increase(end)?;
         self.free_space.record_write(data.len());
@@ -78,7 +78,7 @@ impl MountState {
             // After `stop_changes`, the exit may already have sent the queue.
             state.write_reply_lock.acquire_guard()
         };
-        self.run_change(context, Repetition::Unsafe, write).await
+        self.run_change(context, Repetition::Unsafe, &[node], write).await
     }
 
     /// Commits the queued writes of the file, and fails if one has failed since `handle` was opened for writing.

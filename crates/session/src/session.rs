@@ -22,7 +22,7 @@ use crate::memory_limits::read_requested_bound;
 use crate::report::ReportLimits;
 use crate::waits::WaitLog;
 use crate::watchdog::Watchdog;
-use crate::write::OpenPacks;
+use crate::write::{OpenPacks, UnknownCommits};
 
 /// A connection to a pool. Clones share their connections, map and memory bounds.
 #[derive(Clone)]
@@ -48,6 +48,7 @@ pub(crate) struct Shared {
     pub budgets: Budgets,
     memory: Option<&'static MemoryBound>,
     pub open_packs: OpenPacks,
+    pub unknown_commits: UnknownCommits,
     pub hedge_history: HedgeHistory,
 }
 
@@ -117,6 +118,7 @@ impl Session {
             budgets: Budgets::new(&options, is_server),
             memory: (!is_server).then(MemoryBound::get_for_process),
             open_packs: OpenPacks::default(),
+            unknown_commits: UnknownCommits::default(),
             hedge_history: HedgeHistory::default(),
             options,
             credential,

@@ -9,6 +9,7 @@ mod pack;
 mod plan;
 mod receipts;
 mod store;
+mod unknown_commits;
 mod window;
 
 use bytes::Bytes;
@@ -25,6 +26,7 @@ pub(crate) use self::grants::ServerWindows;
 pub(crate) use self::pack::OpenPacks;
 pub use self::receipts::ReceiptTable;
 use self::store::{Admission, PendingStripe, StoreError};
+pub(crate) use self::unknown_commits::UnknownCommits;
 pub(crate) use self::window::StoreRate;
 use crate::Session;
 

@@ -32,7 +32,7 @@ pub struct Arguments {
     /// How long a call waits for the pool before it fails with EIO [default: 30]
     #[arg(long, env = "EPOCHSTORE_TIMEOUT", value_name = "SECONDS", value_parser = parse_duration)]
     timeout: Option<Duration>,
-    /// Grant flock and fcntl locks, although they exclude only the processes that use this mount
+    /// Grant flock and fcntl locks among the processes of this mount; a container admits one such writable mount
     #[arg(long)]
     local_locks: bool,
     /// Queue writes until fsync, close or rename, and cache reads until the next open, as NFS does

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use super::pack::WRITE_EXTENT_COUNT_MAX;
 use super::plan::Plan;
 use super::store::{Admission, StoreError};
+use super::unknown_commits::UnknownCommit;
 use super::{HandleValidator, Predecessor, WriteOperation};
 use crate::Session;
 use crate::budget::QueueHead;
@@ -112,7 +113,7 @@ impl AttemptHistory {
 }
 
 /// Returns whether `error` proves that no attempt under the commit id was or will be applied.
-fn is_final_refusal(error: &Error) -> bool {
+pub(super) fn is_final_refusal(error: &Error) -> bool {
     matches!(error, Error::ConditionFailed(_) | Error::Fenced { .. } | Error::StaleHandle { .. } | Error::NotFound(_))
 }
 
@@ -131,8 +132,25 @@ impl Session {
         &self,
         batch: &CommitBatch,
         queue_head: Option<QueueHead<'_>>,
+        predecessor: Option<Predecessor>,
+        validator: Option<HandleValidator>,
+    ) -> Result<Epoch> {
+        let mut sent_commit = None;
+        let result = self.run_attempts(batch, queue_head, predecessor, validator, &mut sent_commit).await;
+        if let (Err(Error::OutcomeUnknown(_)), Some(commit)) = (&result, sent_commit) {
+            self.shared.unknown_commits.add_commit(commit);
+        }
+        result
+    }
+
+    /// Sets `sent_commit` before each attempt.
+    async fn run_attempts(
+        &self,
+        batch: &CommitBatch,
+        queue_head: Option<QueueHead<'_>>,
         mut predecessor: Option<Predecessor>,
         validator: Option<HandleValidator>,
+        sent_commit: &mut Option<UnknownCommit>,
     ) -> Result<Epoch> {
         let shared = &*self.shared;
         let _extent_permit = self.admit_extents(batch, &mut predecessor).await?;
@@ -210,6 +228,7 @@ impl Session {
             }
 
             let current_guard = guard.get_or_insert_with(|| shared.ids.begin_commit(self.get_generation()));
+            *sent_commit = Some(UnknownCommit { container: batch.container, coordinator: group, id: current_guard.id });
             let commit = Commit {
                 id: current_guard.id,
                 completed_below: current_guard.get_completed_below(),
@@ -253,7 +272,7 @@ impl Session {
     }
 
     /// Sends a commit or its `Abort` once. The outer error ends the write.
-    async fn request_verdict(
+    pub(super) async fn request_verdict(
         &self,
         retrier: &mut Retrier<'_>,
         placement: &Placement,
