@@ -13,7 +13,6 @@ from pathlib import Path
 from unittest import mock
 
 import mount_kernel_answers_are_stale
-import mount_local_locks_ignore_other_hosts
 import mount_position_after_append
 from mount_unidentified_transfers_are_wrong import has_misplaced_write, has_torn_read
 
@@ -22,7 +21,6 @@ from support import MIB, CaseFailure, LocalPool, assert_true, capture_refusal, r
 
 EXPECTED_FAILURES = {
     mount_kernel_answers_are_stale: "got ['mapping', 'AIO', 'copy']",
-    mount_local_locks_ignore_other_hosts: "both descriptors hold",
     mount_position_after_append: "positions after an append",
 }
 ATTEMPT_COUNT_MAX = 200

@@ -17,8 +17,10 @@ def check_behaviour(pool):
         mount_container(pool, "second") as second,
         open(first / "file", "wb", buffering=0) as file,
     ):
-        file.write(b"old")
-        file.seek(0)
+        # The first overwrite stores a modification time, so the next one sends only its own commit.
+        for _ in range(2):
+            file.write(b"old")
+            file.seek(0)
         with pause_servers(pool, [] if IS_CONTROL else None):
             error = capture_refusal(lambda: file.write(b"new"), OSError)
         time.sleep(2)
