@@ -12,7 +12,7 @@ count must write everything. A Python put outside a block closes without an id, 
 | option | why it was rejected |
 |---|---|
 | A mandatory writer count | Dask's process count is unknown, and a serial program needs none. |
-| Failing an unclosed rank at once | A flush, a barrier and then the close is a natural order, and would race with the commit. So a close passes the fence for 5 s. |
+| Failing an unclosed rank at once | A flush, a barrier and then the close is a natural order, and would race with the commit. So a close passes the fence for the client's timeout. |
 | Waiting for closes before the fence | It adds a read of every group to every commit. |
 | Counting Python copies | A process pool makes one per task, which hides a missing process. |
 | Accepting an unreached count if every element is written | It loses overwrites although the program has stated its writers. Restricting it to Python processes that have put outside a block would keep such programs of 0.5.0 working, but a worker that is killed before its overwrite sends the same calls: 0.5.0 committed `[0, 0]` for `[0, 5]`. |
@@ -20,6 +20,13 @@ count must write everything. A Python put outside a block closes without an id, 
 **Limit.** Without an exact count, a worker that would only have overwritten elements sends the same calls as an idle one
 (`uncounted_worker_dies_before_overwrite`). The same holds for a process that has closed once and dies before it writes again
 (`worker_dies_after_its_block`): 5 of 133 attempts committed that way, when workers with several blocks were killed at random times.
+Such a program is now [refused](bugs/checkpoints/worker-death-between-blocks.md) whenever it does write again. That approach does not carry over to the other limits:
+
+| limit | a correct program with the same records | what a refusal would break |
+|---|---|---|
+| No count, and a worker dies before its overwrite. | Dask with an idle worker, or a serial program that forks for another purpose. | Requiring a count refuses both. Refusing overlaps refuses halos, and still misses attributes and new variables. |
+| A count omits a writer, and a restore loses all its traces (`restore_drops_uncounted_writer`). | An exact count after a plain restart, during which the owner sent no request. | Refusing every start loses the attempts of MPI jobs in a power loss. Refusing surplus writers breaks a job that exports the MPI helper's handle, whose count it cannot set. |
+
 Extent lookups return no epochs, so the commit cannot tell a rewritten incremental variable from its base (`uncounted_rewrite_is_refused`).
 
 **Corrections.** A counted rank without puts stored nothing at its flush, so its close after a barrier raced with the commit. It now

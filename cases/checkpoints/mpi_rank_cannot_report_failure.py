@@ -41,7 +41,7 @@ int main(int argc, char **argv) {
         } else {
             status = epochstore_mpi_wait_for_commit(MPI_COMM_WORLD, &checkpoint, -1);
         }
-        printf("%d %s\n", status == EPOCHSTORE_ERROR_INCOMPLETE && !checkpoint, epochstore_get_error_message());
+        printf("%d %s\n", status == EPOCHSTORE_ERROR_INCOMPLETE && checkpoint == -status, epochstore_get_error_message());
     }
     return MPI_Finalize();
 }

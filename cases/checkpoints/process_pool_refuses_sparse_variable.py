@@ -1,6 +1,6 @@
 """A process pool that has run all its tasks must commit a sparse variable, with the documented writer count.
 
-The count is one plus the worker processes, and one process runs both tasks. Step 1 writes all of a variable with a fill
+The count is 1, because one process runs both tasks, each in its own block. Step 1 writes all of a variable with a fill
 value, and step 2 half of it.
 Promises: CK1 (a complete attempt commits), CK2, CK10 (only variables without a fill value are compared).
 Fault: none. The control runs each task in its own process.
@@ -19,7 +19,7 @@ def write_row(variable, row, column_count):
 
 def check_behaviour(pool):
     run, context = pool.open_run(), multiprocessing.get_context("spawn")
-    writer_count = 3 if IS_CONTROL else 2
+    writer_count = 3 if IS_CONTROL else 1
     with ProcessPoolExecutor(1, context, max_tasks_per_child=1 if IS_CONTROL else None) as executor:
         for step, column_count in [(1, 2), (2, 1)]:
             with assert_success(f"step {step}"), run.begin_checkpoint(step, writer_count=writer_count) as checkpoint:

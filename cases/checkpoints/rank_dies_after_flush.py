@@ -6,6 +6,7 @@ closes its handle only after the commit, which must fail too.
 Promises: CK1, CK9, CK18 (known bug K4). Kind: one killed client. The control lets the rank finish and close its handle.
 """
 
+import os
 import signal
 
 from checkpoints_support import compile_c_program
@@ -92,6 +93,8 @@ int main(int argument_count, char **arguments) {
 
 
 def check_behaviour(pool):
+    # The commit waits this long for a close.
+    os.environ["EPOCHSTORE_TIMEOUT"] = "5"
     result = run_process(compile_c_program(SOURCE), "owner", "finish" if IS_CONTROL else "die", check=True)
     expected_statuses = ["0", "0", "0", "0" if IS_CONTROL else str(signal.SIGKILL.value)]
     assert_equal(result.stdout.split(), expected_statuses, "statuses of the ranks")

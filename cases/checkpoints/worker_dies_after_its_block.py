@@ -1,6 +1,7 @@
 """A commit must fail if a worker is killed between its `with` block and a later put, although `writer_count` is exact.
 
-The library receives the same calls as from a correct worker that finishes with that block.
+The library receives the same calls as from a correct worker that finishes with that block. Without the kill, the commit
+refuses this program.
 Promises: CK1, CK9. Kind: one killed client. The control has another block around all puts.
 """
 

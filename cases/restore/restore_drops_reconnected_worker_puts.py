@@ -14,8 +14,9 @@ from support import IS_CONTROL, LocalPool, assert_equal, assert_true, describe_e
 
 
 def write_row(attempt: epochstore.CheckpointWriter, row_index: int) -> None:
-    with attempt:
-        attempt["field"][row_index] = 1
+    attempt["field"][row_index] = 1
+    if row_index == 1:
+        attempt.close()
 
 
 def check_behaviour(pool: LocalPool) -> str:

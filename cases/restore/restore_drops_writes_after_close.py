@@ -1,7 +1,8 @@
 """An attempt must fail if a restore has lost the second `with` block of a counted worker that has exited.
 
 The worker leaves its first block before the backup, which thus equals that of a worker with only one block.
-Promises: FM11, CK1. Kind: a restored pool. CASE_CONTROL=1 only restarts the pool between the blocks, and the commit must succeed.
+Promises: FM11, CK1. Kind: a restored pool. CASE_CONTROL=1 only restarts the pool between the blocks, and a shared
+commit, which permits several blocks, must succeed.
 """
 
 import pickle
@@ -12,13 +13,15 @@ import sys
 import epochstore
 from support import IS_CONTROL, LocalPool, assert_equal, assert_true, describe_error, run_case, run_process
 
-WORKER_SOURCE = """
+WORKER_SOURCE = f"""
 import pickle, sys
 for row in range(2):
     with pickle.loads(bytes.fromhex(sys.argv[1])) as worker:
         worker["field"][row] = 1
     print("closed", flush=True)
     sys.stdin.read()
+if {IS_CONTROL}:
+    worker.start_shared_commit()
 """
 
 
@@ -39,7 +42,7 @@ def check_behaviour(pool: LocalPool) -> str:
         shutil.move("backup", pool.directory)
         pool.start_servers()
     try:
-        attempt.commit()
+        (attempt.start_shared_commit() if IS_CONTROL else attempt.start_commit()).wait()
     except epochstore.ConditionFailedError as error:
         assert_true(not IS_CONTROL, f"unexpected {describe_error(error)}")
         return f"the loss is reported with {describe_error(error)}"

@@ -32,7 +32,7 @@ _COMMIT_TIMEOUT_SECONDS = 600.0
 _CLEANUP_TIMEOUT_SECONDS = 3.0
 # Upper bound of the waits while Ctrl-C or `sys.exit` unwinds the stack.
 _INTERRUPT_TIMEOUT_SECONDS = 1.0
-# A process remembers the connections of this many attempts, the latest that it has joined.
+# A process remembers the connections and handles of this many attempts, the latest that it has joined.
 _ATTEMPT_CONNECTION_COUNT_MAX = 64
 
 
@@ -57,6 +57,7 @@ class ProcessState:
         self._connect_failures: dict[tuple[str, ConnectionOptions], tuple[float, Error]] = {}
         self._connections: dict[tuple[str, ConnectionOptions], tuple[object, _native.Pool]] = {}
         self._attempt_connections: dict[bytes, _native.Pool] = {}
+        self._attempt_groups: dict[bytes, _native.HandleGroup] = {}
         self._open_readers: set[_native.Reader] = set()
         self._cleanup_deadlines: dict[_native.Task, float] = {}
         self._exit_finalizer: multiprocessing.util.Finalize[None] | None = None
@@ -87,11 +88,18 @@ class ProcessState:
 
     def select_attempt_connection(self, handle: bytes, connection: _native.Pool) -> _native.Pool:
         """Return the first `connection` of the attempt `handle`. Servers refuse it if a restore has lost its writes."""
+        return self._remember_first(self._attempt_connections, handle, connection)
+
+    def select_attempt_group(self, handle: bytes, group: _native.HandleGroup) -> _native.HandleGroup:
+        """Return the first `group` of the attempt `handle`, which joins this process's copies as one writer."""
+        return self._remember_first(self._attempt_groups, handle, group)
+
+    def _remember_first(self, natives: dict[bytes, NativeT], handle: bytes, native: NativeT) -> NativeT:
         with self.attach_lock:
-            connection = self._attempt_connections.setdefault(handle, connection)
-            if len(self._attempt_connections) > _ATTEMPT_CONNECTION_COUNT_MAX:
-                del self._attempt_connections[next(iter(self._attempt_connections))]
-            return connection
+            native = natives.setdefault(handle, native)
+            if len(natives) > _ATTEMPT_CONNECTION_COUNT_MAX:
+                del natives[next(iter(natives))]
+            return native
 
     def track_reader(self, owner: object, reader: _native.Reader) -> None:
         """Release `reader` when `owner` is collected, or at exit."""
@@ -189,6 +197,11 @@ def _reset_process_state() -> None:
 
 
 os.register_at_fork(after_in_child=_reset_process_state)
+
+
+def is_refused_argument(error: BaseException) -> bool:
+    """Return whether a call that raised `error` was wrong, and has changed nothing. NumPy raises the built-in classes."""
+    return isinstance(error, (ValueError, TypeError, IndexError, OverflowError, NotFoundError))
 
 
 @contextlib.contextmanager

@@ -94,7 +94,8 @@ def import_netcdf(
         batches = collections.deque(_iter_batches(plan))
         worker_count = min(worker_count, len(batches))
         native = run._get_native().begin_import(step, take_over)
-        native.set_writer_count(1 + worker_count)
+        # A worker has one `with` block per batch, and each batch's result is collected before the commit.
+        native.set_writer_count(1)
         with CheckpointWriter(run.pool, step, native) as checkpoint:
             checkpoint.attrs.update(plan.attrs)
             for name, variable in plan.variables.items():
@@ -223,7 +224,6 @@ def _import_batches(
                 worker.kill_process()
                 return
 
-    # The writer count includes every worker, so each needs a batch.
     first_batches = {worker: batches.popleft() for worker in workers}
     _map_workers(dispatch_batches, workers)
 

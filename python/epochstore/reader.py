@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import functools
 import math
 import os
@@ -22,7 +23,13 @@ from epochstore._indexing import (
     iter_hyperslabs,
     parse_key,
 )
-from epochstore._process import Handle, get_process_state, report_deleted_container, wait_for_cleanup
+from epochstore._process import (
+    Handle,
+    get_process_state,
+    is_refused_argument,
+    report_deleted_container,
+    wait_for_cleanup,
+)
 from epochstore._types import Definition, VariableProperties, decode_attribute
 from epochstore.decomposition import Decomposition
 from epochstore.errors import Error, InvalidArgumentError, NotFoundError
@@ -56,7 +63,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     """Unique in the run, also where steps repeat."""
     step: int
     epoch: int
-    # The failure of gets that were started before a fork.
+    # The first failure of a `start_get`, or of the gets that were started before a fork.
     _get_error: Error | None = None
     # Another handle whose lease protects this checkpoint, and which must not be collected earlier.
     _shared_lease: Checkpoint | None = None
@@ -231,7 +238,15 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
 
         Strings, index arrays, masks, and a `Decomposition` with a non-contiguous `output` are read within this call.
         """
-        self._read_into(key, output, is_blocking=False)
+        try:
+            self._read_into(key, output, is_blocking=False)
+        except BaseException as error:
+            if not is_refused_argument(error) and self.checkpoint._get_error is None:
+                # The copy has no traceback, which would keep `output` alive.
+                self.checkpoint._get_error = (
+                    copy.copy(error) if isinstance(error, Error) else Error(f"a start_get has raised {error!r}")
+                )
+            raise
 
     def get_many(self, starts: ArrayLike, counts: ArrayLike = 1) -> NDArray[Any]:
         """Read boxes, and return the concatenation of their row-major elements. See `VariableWriter.put_many`."""

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 import itertools
 import math
 import multiprocessing.util
@@ -19,7 +20,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from types import CodeType
-from typing import TYPE_CHECKING, Any, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, Concatenate, NamedTuple, ParamSpec, Self, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -35,7 +36,7 @@ from epochstore._indexing import (
     iter_hyperslabs,
     parse_key,
 )
-from epochstore._process import Handle, get_process_state, wait_for_cleanup
+from epochstore._process import Handle, get_process_state, is_refused_argument, wait_for_cleanup
 from epochstore._types import (
     Definition,
     VariableProperties,
@@ -50,8 +51,10 @@ from epochstore.errors import CommitPendingError, Error, InvalidArgumentError
 if TYPE_CHECKING:
     from epochstore.pool import Pool
 
-# A commit waits this long for other threads to leave their `with` blocks, as it does for other processes.
-_BLOCK_EXIT_TIMEOUT_SECONDS = 5.0
+HandleT = TypeVar("HandleT", bound="CheckpointWriter | VariableWriter | AttributeWriter")
+ParametersT = ParamSpec("ParametersT")
+ResultT = TypeVar("ResultT")
+
 _BLOCK_POLL_INTERVAL_SECONDS = 0.005
 
 
@@ -120,6 +123,23 @@ class PendingCommit:
             raise InvalidArgumentError(f"only process {self._process_id}, which started the commit, can wait for it")
 
 
+def _record_failure(
+    method: Callable[Concatenate[HandleT, ParametersT], ResultT],
+) -> Callable[Concatenate[HandleT, ParametersT], ResultT]:
+    """Wrap a method that adds to an attempt. Any exception other than a refused argument then fails the commit."""
+
+    @functools.wraps(method)
+    def run_method(handle: HandleT, /, *arguments: ParametersT.args, **keywords: ParametersT.kwargs) -> ResultT:
+        try:
+            return method(handle, *arguments, **keywords)
+        except BaseException as error:
+            if not is_refused_argument(error):
+                handle._get_checkpoint()._fail_call(error)
+            raise
+
+    return run_method
+
+
 class AttributeWriter:
     """Sets attributes. Any rank may repeat an identical value; another one raises `AlreadyExistsError`."""
 
@@ -127,12 +147,16 @@ class AttributeWriter:
         self._checkpoint = checkpoint
         self._variable_name = variable_name
 
+    @_record_failure
     def update(self, attributes: Mapping[str, Any]) -> None:
         """Set several attributes, or none if one is refused."""
         self._checkpoint._get_native().set_attributes(self._variable_name, attributes)
 
     def __setitem__(self, name: str, value: Any) -> None:
         self.update({name: value})
+
+    def _get_checkpoint(self) -> CheckpointWriter:
+        return self._checkpoint
 
 
 @dataclasses.dataclass(eq=False)
@@ -197,7 +221,7 @@ class _LocalWriter:
     def wait_for_blocks(self) -> None:
         """Make the commit fail unless the worker threads leave their `with` blocks in time."""
         # Counting the delays excludes any time for which the process is suspended.
-        for _ in range(round(_BLOCK_EXIT_TIMEOUT_SECONDS / _BLOCK_POLL_INTERVAL_SECONDS)):
+        for _ in range(math.ceil(self.native.get_timeout().total_seconds() / _BLOCK_POLL_INTERVAL_SECONDS)):
             if self.has_ended or not any(map(self.is_worker_block, self.blocks.copy())):
                 return
             time.sleep(_BLOCK_POLL_INTERVAL_SECONDS)
@@ -228,15 +252,10 @@ class _LocalWriter:
 
     def run_put(self, queue_values: Callable[[], None]) -> None:
         """Call `queue_values`. A copy outside a `with` block then flushes, and fails the commit if it dies first."""
-        try:
-            if self.is_synchronous:
-                self._run_synchronous_put(queue_values)
-            else:
-                queue_values()
-        except BaseException as error:
-            if not isinstance(error, Exception) and not self.has_ended:
-                self.native.record_interruption()
-            raise
+        if self.is_synchronous:
+            self._run_synchronous_put(queue_values)
+        else:
+            queue_values()
 
     def _run_synchronous_put(self, queue_values: Callable[[], None]) -> None:
         self.enter_block()
@@ -292,6 +311,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
         self.step = step
         self._handle = native.prepare_handle()
         self._owner_id = get_process_state().writer_id
+        get_process_state().select_attempt_group(self._handle, native.get_group())
         self._set_native(_LocalWriter(native, is_owner=True))
 
     @property
@@ -330,6 +350,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
             compression=compression,
         )[0]
 
+    @_record_failure
     def define_many(
         self,
         names: Sequence[str],
@@ -363,6 +384,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
         local.close_if_synchronous()
         return [VariableWriter(self, name, native) for name, native in zip(names, natives, strict=True)]
 
+    @_record_failure
     def __getitem__(self, name: str) -> VariableWriter:
         """Open a variable that any rank has defined. A copy that defines it in a `with` block must have flushed."""
         return VariableWriter(self, name, self._get_native().native.open_variable(name))
@@ -379,7 +401,8 @@ class CheckpointWriter(Handle[_LocalWriter]):
     def close(self) -> None:
         """Flush, and record that this process has finished its part, as the exit of a worker's `with` block does.
 
-        On the handle that began the attempt it only flushes.
+        With a `writer_count` above 1, a later put of this process fails any commit but a shared one. On the handle that
+        began the attempt it only flushes.
         """
         local = self._get_native()
         with _guard_zero_copy_buffers(local.native):
@@ -419,6 +442,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
         local.has_ended = local.is_owner
         wait_for_cleanup(get_process_state().track_cleanup(local.native.start_abort()))
 
+    @_record_failure
     def __enter__(self) -> Self:
         local = self._get_native()
         if local.is_owner:
@@ -427,7 +451,8 @@ class CheckpointWriter(Handle[_LocalWriter]):
             local.enter_block()
         has_committing_block = any(block.should_commit for block in local.blocks.copy())
         should_commit = local.is_owner and not has_committing_block and not isinstance(self, _WorkerView)
-        local.blocks.append(_Block(id(self), sys._getframe(1).f_code, threading.get_ident(), should_commit))
+        # The frame between this one and the caller's is that of `_record_failure`.
+        local.blocks.append(_Block(id(self), sys._getframe(2).f_code, threading.get_ident(), should_commit))
         return self
 
     def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
@@ -442,8 +467,10 @@ class CheckpointWriter(Handle[_LocalWriter]):
         try:
             if exception is None:
                 local.release_block(block)
-            elif not local.has_ended:
+            elif not local.has_ended or (block.should_commit and local.has_shared_commit):
                 self._fail_attempt(exception, should_abort=block.should_commit)
+            elif not block.is_released:
+                local.native.fail_block(f"a thread entered a `with` block, and left it by an exception: {exception!a}")
         finally:
             # A commit that waits for this block must see its failure.
             local.blocks.remove(block)
@@ -461,6 +488,22 @@ class CheckpointWriter(Handle[_LocalWriter]):
                 raise
         else:
             self.close()
+
+    def _get_checkpoint(self) -> CheckpointWriter:
+        return self
+
+    def _get_group(self) -> _native.HandleGroup:
+        return get_process_state().select_attempt_group(self._handle, _native.HandleGroup())
+
+    def _fail_call(self, error: BaseException) -> None:
+        message = f"step {self.step} cannot commit: a call of process {os.getpid()} has raised {error!a}"
+        if (local := self._find_native()) is None:
+            # The copy could not attach. The failure applies once any copy in this process has.
+            self._get_group().record_failure(message)
+        elif isinstance(error, Exception):
+            local.native.fail_call(message)
+        elif not local.has_ended:
+            local.native.record_interruption()
 
     def _fail_attempt(self, exception: BaseException, should_abort: bool) -> None:
         try:
@@ -484,7 +527,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
 
     def _attach_native(self) -> _LocalWriter:
         connection = get_process_state().select_attempt_connection(self._handle, self.pool._get_native())
-        native, writer_id = connection.attach_writer(self._handle), get_process_state().writer_id
+        native, writer_id = connection.attach_writer(self._handle, self._get_group()), get_process_state().writer_id
         # The commit counts the owner's process by itself.
         return _LocalWriter(native, is_owner=False, writer_id=None if writer_id == self._owner_id else writer_id)
 
@@ -500,6 +543,9 @@ class _WorkerView(CheckpointWriter):
 
     def _get_native(self) -> _LocalWriter:
         return self._original._get_native()
+
+    def _get_group(self) -> _native.HandleGroup:
+        return self._original._get_group()
 
 
 class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
@@ -529,6 +575,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
     def __setitem__(self, key: Any, values: ArrayLike) -> None:
         self.put(key, values)
 
+    @_record_failure
     def put(self, key: Any, values: ArrayLike, *, zero_copy: bool = False) -> None:
         """Assign `values` to `self[key]`.
 
@@ -559,6 +606,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         else:
             target.put(selection.hyperslab, view)
 
+    @_record_failure
     def put_many(self, starts: ArrayLike, counts: ArrayLike, values: ArrayLike, *, zero_copy: bool = False) -> None:
         """Put many boxes with one call. Where they overlap, the later one wins.
 
@@ -572,6 +620,9 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
             self._write_boxes(boxes, elements, zero_copy and _is_shared(elements, values))
 
         self.checkpoint._get_native().run_put(write_values)
+
+    def _get_checkpoint(self) -> CheckpointWriter:
+        return self.checkpoint
 
     def _attach_native(self) -> _native.VariableWriter:
         return self.checkpoint._get_native().native.attach_variable(self.name, self._definition)

@@ -64,6 +64,8 @@ def run_workers(checkpoint: epochstore.CheckpointWriter, flush_causes: list[str]
 
 
 def test_flush_inside_a_block_does_not_finish_the_worker(run: epochstore.Run) -> None:
+    # The commit waits this long for the closes.
+    run = epochstore.connect(run.pool.path, timeout=5).container(run.name)
     flush_causes = ["call", "pickle", "thread", "fork"]
     with run.begin_checkpoint(1, writer_count=5) as checkpoint:
         run_workers(checkpoint, flush_causes, should_die=False)
@@ -92,9 +94,42 @@ def run_worker(function: Callable[..., object], *arguments: object) -> None:
     assert worker.exitcode == 0
 
 
-def put_and_close(variable: epochstore.VariableWriter, key: int | slice) -> None:
-    variable[key] = 1
-    variable.checkpoint.close()
+@pytest.mark.parametrize("is_same_copy", [False, True])
+@pytest.mark.parametrize("has_second_block", [False, True])
+@pytest.mark.parametrize("protection", [None, "outer block", "shared commit", "count of 1"])
+def test_counted_worker_cannot_write_after_its_block(
+    run: epochstore.Run, protection: str | None, has_second_block: bool, is_same_copy: bool
+) -> None:
+    def write_twice(message: bytes) -> None:
+        first = pickle.loads(message)
+        second = first if is_same_copy else pickle.loads(message)
+        with pickle.loads(message).checkpoint if protection == "outer block" else contextlib.nullcontext():
+            put_in_block(first)
+            with second.checkpoint if has_second_block else contextlib.nullcontext():
+                second[1] = 2
+        if protection == "shared commit":
+            second.checkpoint.start_shared_commit()
+
+    checkpoint = run.begin_checkpoint(1, writer_count=1 if protection == "count of 1" else 2)
+    run_worker(write_twice, pickle.dumps(checkpoint.define("v", 2, "i8")))
+    commit = checkpoint.start_shared_commit() if protection == "shared commit" else checkpoint.start_commit()
+    if protection:
+        commit.wait()
+        assert run.open_checkpoint()["v"][:].tolist() == [1, 2]
+    else:
+        with pytest.raises(epochstore.ConditionFailedError, match="1 writers have written again"):
+            commit.wait()
+
+
+def test_put_after_a_failed_shared_commit_names_the_cause(run: epochstore.Run) -> None:
+    checkpoint = run.begin_checkpoint(1, writer_count=3)
+    message = pickle.dumps(checkpoint.define("v", 2, "i8"))
+    commit = checkpoint.start_shared_commit()
+    with pytest.raises(FloatingPointError), pickle.loads(message).checkpoint:
+        raise FloatingPointError("the solver diverged")
+    for call in (commit.wait, lambda: put_in_block(pickle.loads(message))):
+        with pytest.raises(epochstore.ConditionFailedError, match="the solver diverged"):
+            call()
 
 
 @pytest.mark.parametrize("is_in_worker", [False, True])
@@ -104,8 +139,11 @@ def test_copies_in_one_process_do_not_hide_a_missing_worker(
     run: epochstore.Run, names: str, key: int | slice, is_in_worker: bool
 ) -> None:
     def write_copies(messages: list[bytes]) -> None:
-        for message in messages:
-            put_and_close(pickle.loads(message), key)
+        variables = [pickle.loads(message) for message in messages]
+        for variable in variables:
+            variable[key] = 1
+        for variable in variables:
+            variable.checkpoint.close()
 
     def write_checkpoint(writer_count: int) -> None:
         with run.begin_checkpoint(1, writer_count=writer_count) as checkpoint:
@@ -135,11 +173,11 @@ def test_put_or_flush_does_not_count_a_worker(run: epochstore.Run) -> None:
 def test_flush_outside_a_block_needs_no_close(run: epochstore.Run, writer_count: int | None) -> None:
     class FailingValue:
         def __array__(self) -> None:
-            raise ArithmeticError
+            raise IndexError
 
     def flush_after_failed_conversion(variable: epochstore.VariableWriter) -> None:
         variable[:] = 1
-        with pytest.raises(ArithmeticError):
+        with pytest.raises(IndexError):
             variable[0] = FailingValue()  # type: ignore[assignment]
         variable.checkpoint.flush()
 
@@ -198,7 +236,8 @@ def test_process_pool_commits_partial_variables(run: epochstore.Run) -> None:
             with run.begin_checkpoint(step, writer_count=2) as checkpoint:
                 for name in names:
                     variable = checkpoint.define(name, 2, "i8", fill_value=fill_value)
-                    executor.submit(put_and_close, variable, slice(length)).result()
+                    executor.submit(variable.put, slice(length), 1).result()
+                executor.submit(checkpoint.close).result()
         assert run.open_checkpoint()["w"][:].tolist() == [1, 0]
         with run.begin_checkpoint(3, writer_count=1) as checkpoint:
             executor.submit(checkpoint.define("w", 2, "i8").put, 1, 3).result()

@@ -28,7 +28,7 @@ use crate::readability::verify_readable;
 use crate::record::open_run_object;
 use crate::shared_commit::{repeat_result_store, store_result};
 use crate::variable_reader::Storage;
-use crate::write::{CloseSet, WriterTable, measure_attempt_age, merge_records, sort_flush_records};
+use crate::write::{CloseRequirements, CloseSet, WriterTable, measure_attempt_age, merge_records, sort_flush_records};
 use crate::{CheckpointInfo, CheckpointReader, Run, VariableReader};
 
 /// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
@@ -85,11 +85,15 @@ impl Ownership {
         &self,
         mut guard: CommitGuard,
         is_awaited: bool,
-        flush: impl Future<Output = Result<()>>,
+        flush: impl Future<Output = Result<CloseRequirements>>,
         block_exits: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
         let result = match flush.await {
-            Ok(()) => self.record_checkpoint(block_exits).or_else(|error| Box::pin(self.explain_failure(error))).await,
+            Ok(requirements) => {
+                self.record_checkpoint(requirements, block_exits)
+                    .or_else(|error| Box::pin(self.explain_failure(error)))
+                    .await
+            }
             Err(error) => Err(error),
         };
         guard.running.record_result(result.as_ref().err().cloned());
@@ -138,7 +142,11 @@ impl Ownership {
     }
 
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
-    async fn record_checkpoint(&self, block_exits: impl Future<Output = Result<()>>) -> Result<CheckpointInfo> {
+    async fn record_checkpoint(
+        &self,
+        requirements: CloseRequirements,
+        block_exits: impl Future<Output = Result<()>>,
+    ) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let timing = OwnerTiming {
             begin_end_milliseconds: self.begin_end_milliseconds,
@@ -148,7 +156,7 @@ impl Ownership {
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
         self.verify_no_accepted_loss()?;
-        let closes = CloseSet::from_states(&states, self.find_cold_start());
+        let closes = CloseSet::from_states(&states, requirements, self.find_cold_start());
         let writer_count = self.writer_count.load(Ordering::SeqCst);
         let stored = Box::pin(self.store_manifest(states, timing)).await?;
         let (size_bytes, stored_bytes, manifest) = (Some(stored.0.size_bytes), stored.0.stored_bytes, stored.1.clone());

@@ -140,6 +140,8 @@ pub(crate) enum WriterState {
     LegacySharedProcess,
     /// Beside the record of the last stream that it closes.
     Closed(CloseRecord),
+    /// A writer has written again after a close that counted it, so that close did not prove that it had finished.
+    Reopened,
 }
 
 impl WriterState {

@@ -75,6 +75,7 @@ pub use timeline::{Timeline, WriterTimeline};
 pub use transfer::{RestoredIds, TransferOptions, TransferOutcome, check_archive, verify_archive};
 pub use variable_reader::VariableReader;
 pub use variable_writer::VariableWriter;
+pub use write::HandleGroup;
 pub use writer::{CheckpointWriter, WriterHandle};
 
 const _: () = assert!(cfg!(target_endian = "little"), "elements are stored little-endian, and copied as they are");

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use epochstore_client::{Container, Error, KeyRange, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{CheckpointId, SnapshotKind};
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt};
 
 use crate::attempt_record::{AttemptStatus, load_status};
 use crate::background::{JobId, RunningCommit};
@@ -18,7 +18,7 @@ use crate::commit::Ownership;
 use crate::format::open_attempt_object;
 use crate::names::AttemptId;
 use crate::record::{decode_record, encode_record, open_run_object};
-use crate::write::{CloseWatcher, Output, WriterTable};
+use crate::write::{CloseWatcher, Output, WriterTable, is_outage};
 use crate::writer::PendingCommit;
 use crate::{CheckpointInfo, Run};
 
@@ -72,7 +72,7 @@ impl Ownership {
                 Err(error) => Err(error),
             };
             match result {
-                Err(error) if !is_outage(&error) => return Err(error),
+                Err(error) if !can_outage_end(self.run.get_container(), &error) => return Err(error),
                 _ => timer.wait_for_next_poll().await,
             }
         }
@@ -81,14 +81,9 @@ impl Ownership {
 
 impl BackgroundClose {
     /// Closes `output` permanently as `writer_id`, or reports `failure`. The process's exit waits for that.
-    pub(crate) fn start(
-        output: Arc<Output>,
-        attempt: AttemptId,
-        writer_id: Option<u64>,
-        failure: Option<String>,
-    ) -> Self {
+    pub(crate) fn start(output: Arc<Output>, job_id: JobId, writer_id: Option<u64>, failure: Option<String>) -> Self {
         output.close_for_commit();
-        let (job_id, name) = (JobId::allocate(), output.object.get_container().get_name());
+        let (attempt, name) = (output.get_attempt(), output.object.get_container().get_name());
         let description = format!("the background close of step {} of run {name:?}", attempt.step);
         let (mut running, task_output) = (RunningCommit::register(job_id, attempt.serial, description), output.clone());
         let task = tokio::spawn(async move {
@@ -151,41 +146,37 @@ async fn close_output(
     if let Some(reason) = &failure {
         output.record_failure(reason);
     }
-    let result = match output.wait_for_blocks().await {
-        Ok(()) => output.flush_and_close(writer_id).await,
-        Err(error) => Err(error),
-    };
-    let Err(error) = result else { return Ok(()) };
-    let reason = failure.unwrap_or_else(|| error.to_string());
-    match &error {
-        // The commit can start, and refuse a repetition of the close, before the first reply has arrived.
-        Error::Fenced { .. } if is_close_stored(&output, attempt).await == Ok(true) => return Ok(()),
-        Error::Fenced { .. } => {}
-        // The caller has already waited for a whole timeout.
-        error if is_outage(error) => repeat_failure_report(output.clone(), reason),
-        _ => {
-            if output.report_failure(&reason).await.is_err_and(|error| is_transient(&error)) {
-                repeat_failure_report(output.clone(), reason);
-            }
-        }
+    if let Err(error) = output.wait_for_blocks().and_then(|()| output.close_other_handles()).await {
+        output.get_group().record_failure(&error);
+    }
+    let Err(error) = output.flush_and_close(writer_id).await else { return Ok(()) };
+    // The commit can start, and refuse a repetition of the close, before the first reply has arrived.
+    if matches!(error, Error::Fenced { .. }) && is_close_stored(&output, attempt).await == Ok(true) {
+        return Ok(());
     }
     output.discard().await;
-    Err(error)
+    Err(output.explain_fence(error).await)
 }
 
-/// Repeats [`Output::report_failure`] in the background, until it is stored or refused permanently.
-fn repeat_failure_report(output: Arc<Output>, reason: String) {
-    tokio::spawn(async move {
-        while output.report_failure(&reason).await.is_err_and(|error| is_transient(&error)) {
-            tokio::time::sleep(POLL_DELAY_MAX).await;
-        }
-    });
+/// Returns the stored failure of the shared commit of `attempt`, for another call of one of its writers.
+pub(crate) async fn load_commit_error(container: &Container, attempt: AttemptId) -> Option<Error> {
+    match load_result(container, attempt).await.ok()??.err()? {
+        error @ (Error::ConditionFailed(_) | Error::Fenced { .. }) => Some(error),
+        error => Some(Error::ConditionFailed(format!("the commit of step {} has failed: {error}", attempt.step))),
+    }
 }
 
-/// Repeats [`store_result`] in the same way. An attempt whose abort has failed too stays open, so only this ends the polls.
+async fn load_result(container: &Container, attempt: AttemptId) -> Result<Option<Result<Option<Snapshot>>>> {
+    let (object, akey) = (open_run_object(container), attempt.format_key());
+    let stored = object.get(RESULTS_DKEY, akey.as_bytes(), &ReadPosition::Latest).await?.value;
+    stored.map(|stored| decode_record(&stored.value)).transpose()
+}
+
+/// Repeats [`store_result`] in the background, until it is stored or refused permanently. An attempt whose abort has failed
+/// too stays open, so only this ends the polls.
 pub(crate) fn repeat_result_store(container: Container, attempt: AttemptId, result: Result<CheckpointInfo>) {
     tokio::spawn(async move {
-        while store_result(&container, attempt, &result).await.is_err_and(|error| is_transient(&error)) {
+        while store_result(&container, attempt, &result).await.is_err_and(|error| is_transient(&container, &error)) {
             tokio::time::sleep(POLL_DELAY_MAX).await;
         }
     });
@@ -216,12 +207,12 @@ async fn wait_for_result(
             // A writer beyond the writer count is not part of the checkpoint.
             Ok(Progress::Ended(Ok(info))) if close_result.is_err() => match is_close_stored(&output, attempt).await {
                 Ok(true) => return Ok(info),
-                Err(error) if is_outage(&error) => {}
+                Err(error) if can_outage_end(run.get_container(), &error) => {}
                 _ => return close_result.and(Ok(info)),
             },
             Ok(Progress::Ended(result)) => return result,
             // To the other writers this one is missing, so only its own process can end the job.
-            Ok(Progress::Pending) if output.is_report_denied.load(Ordering::SeqCst) => {
+            Ok(Progress::Pending) if output.is_report_denied() => {
                 return Err(Error::PermissionDenied(format!(
                     "step {} cannot commit, and stays pending for its other writers until it is aborted, because the pool \
                      also denies this writer's failure report: {}",
@@ -237,7 +228,7 @@ async fn wait_for_result(
                     attempt.step
                 )));
             }
-            Err(error) if !is_outage(&error) => return Err(error),
+            Err(error) if !can_outage_end(run.get_container(), &error) => return Err(error),
             _ => {}
         }
         timer.wait_for_next_poll().await;
@@ -255,11 +246,9 @@ enum Progress {
 async fn load_progress(run: &Run, attempt: AttemptId) -> Result<Progress> {
     let (object, position) = (open_run_object(run.get_container()), ReadPosition::Latest);
     let status = load_status(&object, attempt, &position).await?;
-    let snapshot = match object.get(RESULTS_DKEY, attempt.format_key().as_bytes(), &position).await?.value {
-        Some(stored) => match decode_record::<Result<Option<Snapshot>>>(&stored.value)? {
-            Ok(snapshot) => snapshot,
-            Err(error) => return Ok(Progress::Ended(Err(error))),
-        },
+    let snapshot = match load_result(run.get_container(), attempt).await? {
+        Some(Ok(snapshot)) => snapshot,
+        Some(Err(error)) => return Ok(Progress::Ended(Err(error))),
         // The process that began the attempt may have died after the promotion.
         None => run.load_checkpoints().await?.remove(&attempt),
     };
@@ -270,10 +259,10 @@ async fn load_progress(run: &Run, attempt: AttemptId) -> Result<Progress> {
     })
 }
 
-fn is_transient(error: &Error) -> bool {
-    is_outage(error) || matches!(error, Error::NoSpace(_))
+pub(crate) fn is_transient(container: &Container, error: &Error) -> bool {
+    can_outage_end(container, error) || matches!(error, Error::NoSpace(_))
 }
 
-fn is_outage(error: &Error) -> bool {
-    matches!(error, Error::Unavailable(_) | Error::OutcomeUnknown(_))
+fn can_outage_end(_container: &Container, error: &Error) -> bool {
+    is_outage(error)
 }

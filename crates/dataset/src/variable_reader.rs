@@ -85,9 +85,11 @@ impl VariableReader {
         mut buffer: B,
         layout: &MemoryLayout,
     ) -> Result<PendingGet<B>> {
-        self.definition.check_call(&self.name, false)?;
-        self.checkpoint.container.get_pool().get_session().check_memory()?;
-        let request = self.prepare_hyperslab(hyperslab, buffer.as_mut().len(), layout)?;
+        let request = self
+            .definition
+            .check_call(&self.name, false)
+            .and_then(|()| Ok(self.checkpoint.container.get_pool().get_session().check_memory()?))
+            .and_then(|()| self.prepare_hyperslab(hyperslab, buffer.as_mut().len(), layout));
         self.checkpoint.shared.gets.start_get(self, request, buffer)
     }
 
@@ -97,7 +99,7 @@ impl VariableReader {
         decomposition: &Decomposition,
         mut buffer: B,
     ) -> Result<PendingGet<B>> {
-        let request = self.prepare_decomposed(decomposition, buffer.as_mut().len())?;
+        let request = self.prepare_decomposed(decomposition, buffer.as_mut().len());
         self.checkpoint.shared.gets.start_get(self, request, buffer)
     }
 

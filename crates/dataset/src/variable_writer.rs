@@ -50,13 +50,13 @@ impl VariableWriter {
     /// Copies a hyperslab's elements from `buffer` and queues them. It waits only while the copies of earlier puts
     /// fill the memory bound. A later put, flush or commit reports a failure.
     pub async fn put(&self, hyperslab: &Hyperslab, buffer: &[u8], layout: &MemoryLayout) -> Result<()> {
-        self.put_hyperslab(hyperslab, (buffer, None), layout).await
+        self.run_put(|| self.put_hyperslab(hyperslab, (buffer, None), layout)).await
     }
 
     /// Like [`Self::put`], but `buffer` is read only when its elements are sent, in any layout. It is released by the
     /// time the next flush returns.
     pub async fn put_zero_copy(&self, hyperslab: &Hyperslab, buffer: Bytes, layout: &MemoryLayout) -> Result<()> {
-        self.put_hyperslab(hyperslab, (&buffer, Some(&buffer)), layout).await
+        self.run_put(|| self.put_hyperslab(hyperslab, (&buffer, Some(&buffer)), layout)).await
     }
 
     /// Like [`Self::put`], for any number of boxes. `buffer` is the concatenation of their row-major elements.
@@ -76,16 +76,24 @@ impl VariableWriter {
 
     /// Like [`Self::put_many`], for a prepared list.
     pub async fn put_decomposed(&self, decomposition: &Decomposition, buffer: &[u8]) -> Result<()> {
-        self.put_boxes(decomposition, (buffer, None)).await
+        self.run_put(|| self.put_boxes(decomposition, (buffer, None))).await
     }
 
     /// Like [`Self::put_shared`], for a prepared list.
     pub async fn put_decomposed_shared(&self, decomposition: &Decomposition, data: Bytes) -> Result<()> {
-        self.put_boxes(decomposition, (&data, Some(&data))).await
+        self.run_put(|| self.put_boxes(decomposition, (&data, Some(&data)))).await
     }
 
     /// Puts a hyperslab of a string variable, from `texts` in row-major order.
     pub async fn put_strings(&self, hyperslab: &Hyperslab, texts: &[impl AsRef<str>]) -> Result<()> {
+        self.run_put(|| self.put_texts(hyperslab, texts)).await
+    }
+
+    fn run_put<F: Future<Output = Result<()>>>(&self, put: impl FnOnce() -> F) -> impl Future<Output = Result<()>> {
+        self.checkpoint.shared.output.run_call(put)
+    }
+
+    async fn put_texts(&self, hyperslab: &Hyperslab, texts: &[impl AsRef<str>]) -> Result<()> {
         self.definition.check_call(&self.name, true)?;
         hyperslab.validate(&self.name, &self.definition.shape)?;
         if texts.len() as u64 != hyperslab.get_element_count() {

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use epochstore_client::{Array, Container, ContainerHandle, Error, Pool, ReadPosition, Result};
 use epochstore_protocol::draw_random_id;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::attributes::FILL_VALUE_ATTRIBUTE;
-use crate::background::CommitWaiter;
+use crate::background::{CommitWaiter, JobId};
 use crate::commit::{Ownership, UNKNOWN_WRITER_COUNT};
 use crate::fill_value::normalize_fill_attribute;
 use crate::format::{Schema, open_attempt_object};
@@ -23,8 +23,8 @@ use crate::incremental::{IncrementalAccess, acquire_arrays, create_recorded_arra
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
 use crate::shared_commit::BackgroundClose;
-use crate::write::{AttachOptions, BlobLog, Declarations, Output, build_failure_error};
-use crate::{Attribute, CheckpointInfo, VariableDefinition, VariableWriter};
+use crate::write::{AttachOptions, BlobLog, CloseRequirements, Declarations, HandleGroup, Output, build_failure_error};
+use crate::{Attribute, CheckpointInfo, Run, VariableDefinition, VariableWriter};
 
 /// Upper bound of the wait in [`CheckpointWriter::abandon`].
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,6 +55,10 @@ pub(crate) struct SharedWriter {
     commit: tokio::sync::Mutex<Option<PendingCommit>>,
     /// Ends a shared commit's wait for the other writers, once it has an error.
     wait_failure: tokio::sync::SetOnce<Error>,
+    /// Whether a shared commit of this handle is waiting for the other writers.
+    is_awaiting_writers: tokio::sync::watch::Sender<bool>,
+    /// Identifies `background_close` among the process's background commits.
+    close_job_id: JobId,
     /// Set once an attached handle has started a shared commit.
     background_close: OnceLock<BackgroundClose>,
 }
@@ -87,17 +91,28 @@ impl WriterHandle {
 }
 
 impl CheckpointWriter {
-    /// Joins the attempt that another process began, without any request.
+    /// Joins the attempt that another process began, without any request. Dropping its last clone outside a spawned task
+    /// blocks until its part of a shared commit is stored.
     pub fn attach(pool: &Pool, handle: WriterHandle) -> Result<Self> {
+        let writer = Self::attach_to_group(pool, handle, Arc::default())?;
+        Ok(Self { _commit_waiter: Some(Arc::new(CommitWaiter(writer.shared.close_job_id))), ..writer })
+    }
+
+    /// Like [`Self::attach`], for a binding whose writers have several handles, and whose runtime lives until the process
+    /// exits. Dropping the handle never blocks.
+    #[doc(hidden)]
+    pub fn attach_to_group(pool: &Pool, handle: WriterHandle, group: Arc<HandleGroup>) -> Result<Self> {
         let WriterHandle { container, attempt, incremental_access, options, definitions } = handle;
-        let writer = Self::new(&pool.attach_container(container)?, attempt, incremental_access, Some(options), None);
+        let container = pool.attach_container(container)?;
+        let writer = Self::new(&container, attempt, incremental_access, Some(options), None, group);
         writer.shared.declarations.import_definitions(&definitions)?;
         Ok(writer)
     }
 
     /// Returns the handle of the process that began the attempt.
     pub(crate) fn from_ownership(ownership: Ownership) -> Self {
-        Self::new(&ownership.run.get_container().clone(), ownership.attempt, ownership.access, None, Some(ownership))
+        let container = ownership.run.get_container().clone();
+        Self::new(&container, ownership.attempt, ownership.access, None, Some(ownership), Arc::default())
     }
 
     fn new(
@@ -106,10 +121,11 @@ impl CheckpointWriter {
         incremental_access: IncrementalAccess,
         attach_options: Option<AttachOptions>,
         ownership: Option<Ownership>,
+        group: Arc<HandleGroup>,
     ) -> Self {
         // No reader sees an attempt before its commit, and only a flush orders the puts of different ranks.
         let object = open_attempt_object(&container.with_fence_token(attempt.serial).with_idempotent_writes(), attempt);
-        let output = Output::new(object, attempt, attach_options);
+        let output = Output::new(object, attempt, attach_options, group);
         let all_ranks_define = ownership.as_ref().is_some_and(|ownership| ownership.all_ranks_define)
             || attach_options.is_some_and(|options| options.all_ranks_define);
         let shared = SharedWriter {
@@ -125,6 +141,8 @@ impl CheckpointWriter {
             ownership,
             commit: tokio::sync::Mutex::default(),
             wait_failure: tokio::sync::SetOnce::new(),
+            is_awaiting_writers: tokio::sync::watch::Sender::new(false),
+            close_job_id: JobId::allocate(),
             background_close: OnceLock::new(),
         };
         Self { shared: Arc::new(shared), _commit_waiter: None }
@@ -190,6 +208,23 @@ impl CheckpointWriter {
         self.shared.attempt.step
     }
 
+    /// Returns the id, as in [`CheckpointInfo`].
+    pub fn get_id(&self) -> u64 {
+        self.shared.attempt.serial
+    }
+
+    /// Returns the group for [`Self::attach_to_group`].
+    #[doc(hidden)]
+    pub fn get_group(&self) -> &Arc<HandleGroup> {
+        self.shared.output.get_group()
+    }
+
+    /// Returns how long a commit waits for the exit of a block.
+    #[doc(hidden)]
+    pub fn get_timeout(&self) -> Duration {
+        self.get_container().get_pool().get_session().get_options().timeout
+    }
+
     /// Defines a variable. Any rank may repeat an identical definition. Another one fails with [`Error::AlreadyExists`]:
     /// here if this handle knows the first, and otherwise at the commit.
     pub async fn define_variable(&self, name: &str, definition: VariableDefinition) -> Result<VariableWriter> {
@@ -205,6 +240,14 @@ impl CheckpointWriter {
     pub async fn define_with_attributes(
         &self,
         definitions: Vec<(&str, VariableDefinition)>,
+        attributes: Vec<Attribute>,
+    ) -> Result<Vec<VariableWriter>> {
+        self.shared.output.run_call(|| self.declare_items(definitions, attributes)).await
+    }
+
+    async fn declare_items(
+        &self,
+        definitions: Vec<(&str, VariableDefinition)>,
         mut attributes: Vec<Attribute>,
     ) -> Result<Vec<VariableWriter>> {
         self.shared.output.check_open()?;
@@ -217,7 +260,7 @@ impl CheckpointWriter {
             if let Some(name) = attribute.variable.as_ref().filter(|_| attribute.name == FILL_VALUE_ATTRIBUTE) {
                 let definition = match variables.iter().find(|(defined, _)| **defined == **name) {
                     Some((_, definition)) => definition.clone(),
-                    None => self.open_variable(name).await?.definition,
+                    None => self.load_variable(name).await?.definition,
                 };
                 attribute.value = normalize_fill_attribute(name, &definition, &attribute.value)?;
             }
@@ -230,14 +273,22 @@ impl CheckpointWriter {
 
     /// Opens a variable that another rank has defined as `definition`. Unless it is incremental, this needs no request.
     pub async fn attach_variable(&self, name: &str, definition: VariableDefinition) -> Result<VariableWriter> {
-        let schema = Schema { variables: vec![validate_variable(name, definition)?], attributes: Vec::new() };
-        let variable = self.prepare_variables(&schema).await?.remove(0);
-        self.shared.declarations.assume_variable(variable.name.clone(), variable.definition.clone()).map(|()| variable)
+        let attach = || async move {
+            let schema = Schema { variables: vec![validate_variable(name, definition)?], attributes: Vec::new() };
+            let variable = self.prepare_variables(&schema).await?.remove(0);
+            self.shared.declarations.assume_variable(variable.name.clone(), variable.definition.clone())?;
+            Ok(variable)
+        };
+        self.shared.output.run_call(attach).await
     }
 
     /// Opens a variable that this handle or the process that began the attempt has defined, or that another rank has
     /// defined and flushed.
     pub async fn open_variable(&self, name: &str) -> Result<VariableWriter> {
+        self.shared.output.run_call(|| self.load_variable(name)).await
+    }
+
+    async fn load_variable(&self, name: &str) -> Result<VariableWriter> {
         match self.shared.declarations.find_variable(name).await? {
             Some((name, definition)) => self.build_variable(name, definition).await,
             None => Err(Error::NotFound(format!(
@@ -260,11 +311,11 @@ impl CheckpointWriter {
     /// Makes the commit fail until this handle's next close, as a put does. Call it before a long preparation of puts,
     /// during which the process may die.
     pub async fn announce_puts(&self) -> Result<()> {
-        self.shared.output.begin_call().await?.finish(Ok(()))
+        self.shared.output.run_call(|| async { self.shared.output.begin_call().await?.finish(Ok(())) }).await
     }
 
     /// Makes a close only flush until the matching [`Self::exit_block`], for threads that share this handle. Blocks nest.
-    /// It sends no request, so call [`Self::announce_puts`] next. A commit waits up to 5 s for the exit.
+    /// It sends no request, so call [`Self::announce_puts`] next. A commit waits for the exit, up to the client's timeout.
     pub fn enter_block(&self) {
         self.shared.output.block_count.fetch_add(1, Ordering::SeqCst);
     }
@@ -278,13 +329,18 @@ impl CheckpointWriter {
             .fetch_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1));
     }
 
+    /// Fails the commit that waits for a block which will never be left. It sends no request.
+    pub fn fail_block(&self, reason: &str) {
+        self.shared.output.record_failure(reason);
+    }
+
     /// Returns when every earlier put and declaration of this handle is durable, or with the first failure. Each other rank
     /// calls [`Self::close`] before the commit.
     pub async fn flush(&self) -> Result<()> {
         self.shared.decompositions.clear();
         match self.shared.background_close.get() {
             Some(close) => close.wait_for_close().await,
-            None => self.shared.output.flush().await,
+            None => self.explain_result(self.shared.output.flush().await).await,
         }
     }
 
@@ -313,7 +369,8 @@ impl CheckpointWriter {
 
     /// Like [`Self::start_shared_commit`], with the `writer_id` of [`Self::close_as`].
     pub async fn start_shared_commit_as(&self, writer_id: Option<u64>, failure: Option<&str>) -> Result<()> {
-        let SharedWriter { output, attempt, attach_options, ownership, background_close, .. } = &*self.shared;
+        let SharedWriter { output, attempt, attach_options, ownership, close_job_id, background_close, .. } =
+            &*self.shared;
         if !attach_options.get().is_some_and(|options| options.has_writer_count) {
             return Err(Error::InvalidArgument(format!(
                 "a shared commit of step {} needs a writer count; set it before the export",
@@ -325,8 +382,9 @@ impl CheckpointWriter {
             if failure.is_some() && background_close.get().is_some() {
                 output.check_open()?;
             }
-            background_close
-                .get_or_init(|| BackgroundClose::start(output.clone(), *attempt, writer_id, failure.map(String::from)));
+            background_close.get_or_init(|| {
+                BackgroundClose::start(output.clone(), *close_job_id, writer_id, failure.map(String::from))
+            });
             return Ok(());
         };
         // An export that follows can no longer publish. If this fails, the commit's flush makes the definitions visible.
@@ -344,6 +402,20 @@ impl CheckpointWriter {
     /// Returns the first failure of this handle's puts or background close so far. It waits for nothing.
     pub fn check_failure(&self) -> Result<()> {
         self.shared.output.check_failure()
+    }
+
+    /// Makes `error` this handle's failure, for a binding whose put, define or attribute has failed outside this crate.
+    /// It does nothing once the handle has started the commit, or has closed permanently.
+    pub async fn fail_call(&self, error: &Error) {
+        self.shared.output.fail_call(error).await;
+    }
+
+    /// Returns whether this handle is of `run`, and its shared commit still lacks a writer after up to `timeout`.
+    pub async fn is_awaiting_writers(&self, run: &Run, timeout: Duration) -> bool {
+        let is_of_run = |ownership: &Ownership| ownership.run.shared.job_id == run.shared.job_id;
+        let mut receiver = self.shared.is_awaiting_writers.subscribe();
+        self.shared.ownership.as_ref().is_some_and(is_of_run)
+            && tokio::time::timeout(timeout, receiver.wait_for(|is_awaiting| !is_awaiting)).await.is_err()
     }
 
     /// Returns whether a started commit has ended, after waiting up to `timeout` for that. A timeout aborts nothing.
@@ -447,8 +519,13 @@ impl CheckpointWriter {
         self.shared.decompositions.clear();
         match self.shared.background_close.get() {
             Some(close) => close.wait_for_close().await,
-            None => self.shared.output.flush_and_close(writer_id).await,
+            None => self.explain_result(self.shared.output.flush_and_close(writer_id).await).await,
         }
+    }
+
+    async fn explain_result(&self, result: Result<()>) -> Result<()> {
+        let Err(error) = result else { return Ok(()) };
+        Err(Box::pin(self.shared.output.explain_fence(error)).await)
     }
 
     async fn find_commit(&self) -> Option<PendingCommit> {
@@ -477,7 +554,7 @@ impl CheckpointWriter {
         self.flush().await?;
         tokio::select! {
             biased;
-            result = Box::pin(ownership.wait_for_writers()) => result,
+            result = Box::pin(ownership.wait_for_writers().and_then(|()| self.shared.output.close_other_handles())) => result,
             error = self.shared.wait_failure.wait() => Err(error.clone()),
         }
     }
@@ -500,12 +577,17 @@ impl CheckpointWriter {
         } else {
             output.close_for_commit()
         }
+        self.shared.is_awaiting_writers.send_replace(is_shared);
         let commit_guard = ownership.announce_commit();
         let (writer, step) = (self.clone_for_task(), self.get_step());
         let task = tokio::spawn(async move {
             let ownership = writer.get_ownership("commit")?;
-            let flush =
-                async { if is_shared { writer.wait_for_writers(ownership).await } else { writer.flush().await } };
+            let flush = async {
+                let result = if is_shared { writer.wait_for_writers(ownership).await } else { writer.flush().await };
+                writer.shared.is_awaiting_writers.send_replace(false);
+                let owner_stream_count = writer.shared.output.count_flushed_streams();
+                result.map(|()| CloseRequirements { owner_stream_count, has_permanent_closes: is_shared })
+            };
             let is_awaited = is_shared && ownership.is_shared.load(Ordering::SeqCst);
             ownership.commit_attempt(commit_guard, is_awaited, flush, writer.shared.output.wait_for_blocks()).await
         });

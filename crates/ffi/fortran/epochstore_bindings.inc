@@ -248,6 +248,25 @@ module epochstore_bindings
       integer(c_int64_t), value :: checkpoint
     end function
 
+    integer(c_int) function c_record_failure(checkpoint, status) bind(c, name='epochstore_record_failure')
+      import
+      integer(c_int64_t), value :: checkpoint
+      integer(c_int), value :: status
+    end function
+
+    integer(c_int) function c_find_pending_commit(run, timeout_seconds, id) bind(c, name='epochstore_find_pending_commit')
+      import
+      integer(c_int64_t), value :: run
+      real(c_double), value :: timeout_seconds
+      integer(c_int64_t), intent(out) :: id
+    end function
+
+    integer(c_int) function c_find_attempt(id, checkpoint) bind(c, name='epochstore_find_attempt')
+      import
+      integer(c_int64_t), value :: id
+      integer(c_int64_t), intent(out) :: checkpoint
+    end function
+
     integer(c_int) function c_start_shared_commit(checkpoint, status) bind(c, name='epochstore_start_shared_commit')
       import
       integer(c_int64_t), value :: checkpoint

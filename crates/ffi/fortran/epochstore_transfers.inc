@@ -128,6 +128,7 @@
     request%is_pointer = attribute == POINTER_ATTRIBUTE
     if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
     if (request%code == EPOCHSTORE_OK) call write_any_rank(request, values)
+    request%code = c_record_failure(request%checkpoint, request%code)
     call finish_request(request, status)
   end subroutine
 
@@ -149,5 +150,7 @@
     request%is_pointer = attribute == POINTER_ATTRIBUTE
     if (attribute == NO_ATTRIBUTE) call check_layout('values', values, request%code)
     if (request%code == EPOCHSTORE_OK) call read_any_rank(request, values)
+    ! The wait must also report a started get that has run within this call.
+    if (present(caller_address)) request%code = c_record_failure(request%checkpoint, request%code)
     call finish_request(request, status)
   end subroutine

@@ -111,7 +111,7 @@
 // with or without an error.
 #define EPOCHSTORE_ZERO_COPY 2
 
-// An open run, a decomposition, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
+// An open run, a decomposition, or a checkpoint that is open for writing or for reading. A valid handle is above 0.
 typedef int64_t epochstore_handle;
 
 // The resources of a run. Zero-initialize it: a field that is 0 has its default.
@@ -231,8 +231,8 @@ const char *epochstore_get_error_message(void);
 // Sets this thread's message and returns `code`, so that a layer above can report another rank's or its own failure.
 int epochstore_set_error(int code, const char *message);
 
-// Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
-// checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
+// Closes any handle, also if it returns an error. Closing 0 or less does nothing, and a run may be closed before
+// its checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
 // started: then this waits for the commit and returns its result. Closing a run waits for its background commits, and
 // returns a failure that no other call has returned. Closing a reader includes epochstore_wait_for_gets().
 int epochstore_close(epochstore_handle handle);
@@ -338,6 +338,15 @@ int epochstore_start_shared_commit(epochstore_handle checkpoint, int status);
 // Returns the first failure of this handle's puts or background close so far. It waits for nothing, and sends no request.
 int epochstore_check_failure(epochstore_handle checkpoint);
 
+// Stores in `id` that of the oldest attempt that this process began on `run` and whose shared commit still lacks a writer
+// after `timeout_seconds`, or 0. The next beginning waits for that attempt, so the MPI helper first passes on its failures.
+int epochstore_find_pending_commit(epochstore_handle run,
+                                   double timeout_seconds,
+                                   uint64_t *id);
+
+// Stores in `checkpoint` this process's oldest open handle of the attempt `id`, or 0.
+int epochstore_find_attempt(uint64_t id, epochstore_handle *checkpoint);
+
 // Stores in `is_done` whether the commit that this handle has started has ended, and then returns its result, which
 // is the same for all writers. It waits for nothing.
 int epochstore_test_commit(epochstore_handle checkpoint, int *is_done);
@@ -381,8 +390,8 @@ int epochstore_create_decomposition(epochstore_handle run,
                                     epochstore_handle *decomposition);
 
 // Copies the selected elements from `buffer` and queues them for writing. `data_type` must be the variable's, and
-// `buffer_bytes` the size of the whole buffer. `flags` is 0 or EPOCHSTORE_ZERO_COPY. A later put, flush or commit
-// reports a failure of the write.
+// `buffer_bytes` the size of the whole buffer. `flags` is 0 or EPOCHSTORE_ZERO_COPY. Every later put, flush and commit
+// reports a failure of this call or its write, unless an argument was refused.
 int epochstore_put(epochstore_handle checkpoint,
                    const char *name,
                    const struct epochstore_selection *selection,
@@ -459,8 +468,9 @@ int epochstore_start_get_decomposed(epochstore_handle checkpoint,
                                     void *buffer,
                                     size_t buffer_bytes);
 
-// Returns when every get that was started through this handle has ended. After a failure their selected elements are
-// undefined, and every later start, wait and close of the handle returns that failure. Blocking gets still work.
+// Returns when every get that was started through this handle has ended. After a failure, also of a start whose
+// arguments were valid, their selected elements are undefined, and every later start, wait and close of the handle returns
+// that failure. Blocking gets still work.
 int epochstore_wait_for_gets(epochstore_handle checkpoint);
 
 // Reads texts in row-major order. `*texts` gets one pointer per selected element, followed by NULL. Release the
@@ -511,6 +521,11 @@ int epochstore_find_attribute(epochstore_handle checkpoint,
                               const char *variable,
                               const char *name,
                               struct epochstore_attribute *attribute);
+
+// Returns `status`, the result of a put, a declaration or the start of a get in a layer above. Unless it is a success or a
+// refused argument, it becomes the failure of the handle's commit or started gets, with this thread's last message.
+int epochstore_record_failure(epochstore_handle checkpoint,
+                              int status);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -78,6 +78,30 @@ static int share_checkpoint(MPI_Comm comm, epochstore_handle run, epochstore_han
     return status == EPOCHSTORE_OK ? status : discard_checkpoint(opened, status);
 }
 
+// Makes the pending commit fail if a rank has failed. That rank may be unable to store its failure in the pool.
+static void forward_failure(MPI_Comm comm, epochstore_handle checkpoint) {
+    int is_root = get_rank(comm) == ROOT_RANK;
+    int status = is_root || !checkpoint ? EPOCHSTORE_OK : epochstore_check_failure(checkpoint);
+    // A fence means that the attempt has ended or has all its writers, which the root detects by itself.
+    status = epochstore_mpi_share_status(comm, status == EPOCHSTORE_ERROR_FENCED ? EPOCHSTORE_OK : status);
+    if (is_root && status != EPOCHSTORE_OK) epochstore_start_shared_commit(checkpoint, status);
+}
+
+// Returns once no shared commit of the root's `run` lacks a writer. The root must not wait for one inside its beginning,
+// where no other rank's failure can reach it.
+static int wait_for_writers(MPI_Comm comm, epochstore_handle run) {
+    for (;;) {
+        uint64_t id = 0;
+        epochstore_handle checkpoint = 0;
+        // The beginning reports an invalid `run`.
+        if (get_rank(comm) == ROOT_RANK) epochstore_find_pending_commit(run, FAILURE_CHECK_INTERVAL_SECONDS, &id);
+        int status = check_mpi(MPI_Bcast(&id, sizeof id, MPI_BYTE, ROOT_RANK, comm));
+        if (status != EPOCHSTORE_OK || id == 0) return status;
+        epochstore_find_attempt(id, &checkpoint);
+        forward_failure(comm, checkpoint);
+    }
+}
+
 int epochstore_mpi_begin_checkpoint(MPI_Comm comm, epochstore_handle run, int64_t step, const epochstore_selector *base,
                                     epochstore_handle *checkpoint) {
     return epochstore_mpi_begin_checkpoint_with_flags(comm, run, step, base, 0, checkpoint);
@@ -88,11 +112,14 @@ int epochstore_mpi_begin_checkpoint_with_flags(MPI_Comm comm, epochstore_handle 
                                                epochstore_handle *checkpoint) {
     epochstore_handle opened = 0;
     int rank_count, status = check_mpi(MPI_Comm_size(comm, &rank_count));
+    if (status == EPOCHSTORE_OK) status = wait_for_writers(comm, run);
     if (get_rank(comm) == ROOT_RANK && status == EPOCHSTORE_OK) {
         status = epochstore_begin_checkpoint_with_flags(run, step, base, flags, &opened);
         if (status == EPOCHSTORE_OK) status = epochstore_set_writer_count(opened, rank_count);
     }
-    return share_checkpoint(comm, run, opened, status, checkpoint);
+    status = share_checkpoint(comm, run, opened, status, checkpoint);
+    if (checkpoint && status != EPOCHSTORE_OK) *checkpoint = -status;
+    return status;
 }
 
 int epochstore_mpi_open_checkpoint(MPI_Comm comm, epochstore_handle run, const epochstore_selector *selector,
@@ -129,19 +156,10 @@ int epochstore_mpi_start_commit(MPI_Comm comm, epochstore_handle checkpoint, int
     return epochstore_start_shared_commit(checkpoint, status);
 }
 
-// Makes the pending commit fail if a rank has failed. That rank may be unable to store its failure in the pool.
-static void forward_failure(MPI_Comm comm, epochstore_handle checkpoint) {
-    int is_root = get_rank(comm) == ROOT_RANK;
-    int status = is_root ? EPOCHSTORE_OK : epochstore_check_failure(checkpoint);
-    // A fence means that the attempt has ended or has all its writers, which the root detects by itself.
-    status = epochstore_mpi_share_status(comm, status == EPOCHSTORE_ERROR_FENCED ? EPOCHSTORE_OK : status);
-    if (is_root && status != EPOCHSTORE_OK) epochstore_start_shared_commit(checkpoint, status);
-}
-
 int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int *is_done) {
     int status = epochstore_mpi_wait_for_commit(comm, checkpoint, 0);
     if (!is_done) return epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "is_done is NULL");
-    *is_done = checkpoint && !*checkpoint;
+    *is_done = checkpoint && *checkpoint <= 0;
     return status == EPOCHSTORE_ERROR_TIMED_OUT ? EPOCHSTORE_OK : status;
 }
 
@@ -152,7 +170,11 @@ int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint,
     } result = {EPOCHSTORE_OK, 0, ""};
     if (!checkpoint) return epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "checkpoint is NULL");
     for (double remaining_seconds = timeout_seconds;; remaining_seconds -= FAILURE_CHECK_INTERVAL_SECONDS) {
-        if (get_rank(comm) == ROOT_RANK && *checkpoint) {
+        if (get_rank(comm) == ROOT_RANK && *checkpoint < 0) {
+            result.status = *checkpoint > -EPOCHSTORE_ERROR_TIMED_OUT ? (int)-*checkpoint : EPOCHSTORE_ERROR_INVALID_ARGUMENT;
+            snprintf(result.message, sizeof result.message,
+                     "the beginning or the commit of this checkpoint has failed earlier, with status=%d", result.status);
+        } else if (get_rank(comm) == ROOT_RANK && *checkpoint) {
             result.is_last_interval = !(timeout_seconds < 0 || remaining_seconds > FAILURE_CHECK_INTERVAL_SECONDS);
             double seconds = result.is_last_interval ? remaining_seconds : FAILURE_CHECK_INTERVAL_SECONDS;
             result.status = epochstore_wait_for_commit(*checkpoint, seconds);
@@ -173,7 +195,7 @@ int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint,
     }
     // The outcome is decided, so the result of closing changes nothing.
     epochstore_close(*checkpoint);
-    *checkpoint = 0;
+    *checkpoint = -result.status;
     return result.status == EPOCHSTORE_OK ? EPOCHSTORE_OK : epochstore_set_error(result.status, result.message);
 }
 

@@ -17,7 +17,7 @@ extern "C" {
 int epochstore_mpi_share_status(MPI_Comm comm, int status);
 
 // Like epochstore_begin_checkpoint(), with rank 0's `step` and `base`. Every rank gets a handle, and the writer count is
-// the size of `comm`.
+// the size of `comm`. After a failure `*checkpoint` is the negated error code, which a test or wait returns again.
 int epochstore_mpi_begin_checkpoint(MPI_Comm comm, epochstore_handle run, int64_t step, const epochstore_selector *base,
                                     epochstore_handle *checkpoint);
 
@@ -36,8 +36,8 @@ int epochstore_mpi_commit(MPI_Comm comm, epochstore_handle checkpoint, int statu
 int epochstore_mpi_start_commit(MPI_Comm comm, epochstore_handle checkpoint, int status);
 
 // Stores in `is_done` whether the commit has ended, with one broadcast. If so, it returns the commit's result, closes
-// the handle and sets `*checkpoint` to 0. The handle 0 is done, and has succeeded. Otherwise one reduction passes on the
-// failure of a rank that cannot store it in the pool.
+// the handle and sets `*checkpoint` to the negated result, which later tests and waits return again. So the handle 0 has
+// succeeded. Otherwise one reduction passes on the failure of a rank that cannot store it in the pool.
 int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int *is_done);
 
 // Like epochstore_mpi_test_commit(), but waits for the end. After rank 0's `timeout_seconds`, unless that is negative,

@@ -12,7 +12,8 @@ use crate::arguments::{
     convert_dimension_count, read_coordinates, read_data_type, read_optional_text, read_slice, read_text, read_texts,
     reset_output,
 };
-use crate::handles::{Handle, Reader, get_reader, get_writer};
+use crate::failures::run_write_call;
+use crate::handles::{Handle, Reader, get_reader};
 use crate::metadata::Attribute;
 use crate::status::{Result, reject_argument, run_call};
 
@@ -101,8 +102,7 @@ fn load_attributes(reader: &Reader) -> Result<&[Attribute]> {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_set_attributes(checkpoint: Handle, list: *const Attribute, count: usize) -> c_int {
     // SAFETY: the crate's contract.
-    run_call(|| unsafe {
-        let writer = get_writer(checkpoint)?;
+    run_write_call(checkpoint, |writer| unsafe {
         let attributes = read_slice("list", list, count)?.iter().map(|attribute| attribute.read_attribute());
         Ok(writer.block_on(writer.set_attributes(&attributes.collect::<Result<Vec<_>>>()?))?)
     })

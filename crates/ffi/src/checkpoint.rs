@@ -8,7 +8,9 @@ use std::time::Duration;
 use epochstore_dataset::{BeginOptions, CheckpointReader, CheckpointWriter, ReaderHandle, WriterHandle};
 
 use crate::arguments::{has_flag, read_slice, reset_output, store_export};
-use crate::handles::{Entry, Handle, Reader, get_entry, get_run, get_writer, insert_entry, reject_kind};
+use crate::handles::{
+    Entry, Handle, Reader, find_handle, get_entry, get_run, get_writer, insert_entry, list_entries, reject_kind,
+};
 use crate::run::{Selector, convert_base, convert_selector};
 use crate::status::{EPOCHSTORE_OK, Failure, epochstore_get_error_message, reject_argument, run_call};
 
@@ -198,6 +200,40 @@ pub extern "C" fn epochstore_start_shared_commit(checkpoint: Handle, status: c_i
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_check_failure(checkpoint: Handle) -> c_int {
     run_call(|| Ok(get_writer(checkpoint)?.check_failure()?))
+}
+
+/// Stores in `id` that of the oldest attempt that this process began on `run` and whose shared commit still lacks a writer
+/// after `timeout_seconds`, or 0. The next beginning waits for that attempt, so the MPI helper first passes on its failures.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_find_pending_commit(
+    run: Handle,
+    timeout_seconds: f64,
+    id: Option<&mut MaybeUninit<u64>>,
+) -> c_int {
+    run_call(|| {
+        let (id, run) = (reset_output("id", id, 0)?, get_run(run)?);
+        let timeout = Duration::try_from_secs_f64(timeout_seconds)
+            .map_err(|error| reject_argument(format!("timeout_seconds={timeout_seconds}: {error}")))?;
+        *id = list_entries()
+            .iter()
+            .find_map(|entry| match entry {
+                Entry::Writer(writer) if writer.block_on(writer.is_awaiting_writers(&run, timeout)) => {
+                    Some(writer.get_id())
+                }
+                _ => None,
+            })
+            .unwrap_or(0);
+        Ok(())
+    })
+}
+
+/// Stores in `checkpoint` this process's oldest open handle of the attempt `id`, or 0.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_find_attempt(id: u64, checkpoint: Option<&mut MaybeUninit<Handle>>) -> c_int {
+    run_call(|| {
+        let is_selected = |entry: &Entry| matches!(entry, Entry::Writer(writer) if writer.get_id() == id);
+        reset_output("checkpoint", checkpoint, find_handle(is_selected).unwrap_or(0)).map(drop)
+    })
 }
 
 /// Stores in `is_done` whether the commit that this handle has started has ended, and then returns its result, which

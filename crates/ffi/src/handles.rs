@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::c_int;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use epochstore_client::Blocking;
 use epochstore_dataset::{
@@ -17,7 +17,7 @@ use crate::exit::{sync_file, sync_files_at_exit};
 use crate::metadata::{Attribute, Variable};
 use crate::status::{Failure, Result, is_process_claimed, reject_argument, run_call};
 
-/// An open run, a decomposition, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
+/// An open run, a decomposition, or a checkpoint that is open for writing or for reading. A valid handle is above 0.
 pub type Handle = i64;
 
 static TABLE: RwLock<BTreeMap<Handle, Entry>> = RwLock::new(BTreeMap::new());
@@ -39,19 +39,26 @@ pub(crate) struct Reader {
     pub(crate) variable_list: CachedList<Variable>,
     pub(crate) attribute_list: CachedList<Attribute>,
     pub(crate) exchange: Mutex<Option<GetExchange>>,
+    /// The first failure of the start of a get, other than a refused argument.
+    pub(crate) start_failure: OnceLock<Failure>,
     variables: Mutex<HashMap<String, VariableReader>>,
 }
 
 impl Reader {
     pub(crate) fn new(checkpoint: Blocking<CheckpointReader>) -> Arc<Self> {
-        let (variable_list, attribute_list, exchange, variables) = Default::default();
-        Arc::new(Self { checkpoint, variable_list, attribute_list, exchange, variables })
+        let (variable_list, attribute_list, exchange, start_failure, variables) = Default::default();
+        Arc::new(Self { checkpoint, variable_list, attribute_list, exchange, start_failure, variables })
     }
 
     /// Returns when every started get has released its buffer. An unfinished exchange fails.
     pub(crate) fn wait_for_gets(&self) -> Result<()> {
         *self.exchange.lock() = None;
-        Ok(self.checkpoint.block_on(self.checkpoint.wait_for_gets())?)
+        let result = self.checkpoint.block_on(self.checkpoint.wait_for_gets());
+        self.check_start_failure().and(result.map_err(Failure::from))
+    }
+
+    pub(crate) fn check_start_failure(&self) -> Result<()> {
+        self.start_failure.get().cloned().map_or(Ok(()), Err)
     }
 
     pub(crate) fn open_variable(&self, name: &str) -> Result<VariableReader> {
@@ -71,6 +78,15 @@ pub(crate) fn insert_entry(entry: Entry) -> Handle {
     let handle = NEXT_HANDLE.fetch_add(1, Ordering::Relaxed);
     TABLE.write().insert(handle, entry);
     handle
+}
+
+pub(crate) fn list_entries() -> Vec<Entry> {
+    if is_process_claimed() { TABLE.read().values().cloned().collect() } else { Vec::new() }
+}
+
+pub(crate) fn find_handle(is_selected: impl Fn(&Entry) -> bool) -> Option<Handle> {
+    is_process_claimed()
+        .then(|| TABLE.read().iter().find(|(_, entry)| is_selected(entry)).map(|(handle, _)| *handle))?
 }
 
 pub(crate) fn list_unsynced_files() -> Vec<Blocking<File>> {
@@ -128,14 +144,14 @@ pub(crate) fn reject_kind(handle: Handle, expected_kind: &str) -> Failure {
     reject_argument(format!("handle {handle} is not {expected_kind}"))
 }
 
-/// Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
-/// checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
+/// Closes any handle, also if it returns an error. Closing 0 or less does nothing, and a run may be closed before
+/// its checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
 /// started: then this waits for the commit and returns its result. Closing a run waits for its background commits, and
 /// returns a failure that no other call has returned. Closing a reader includes epochstore_wait_for_gets().
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
     run_call(|| {
-        if handle == 0 {
+        if handle <= 0 {
             return Ok(());
         }
         match access_table(handle, || TABLE.write().remove(&handle))? {

@@ -31,6 +31,8 @@ pub mod exchange;
 
 pub mod attributes;
 
+pub mod failures;
+
 /// cbindgen:ignore
 pub mod files;
 

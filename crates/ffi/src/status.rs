@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use epochstore_client::{Error, HostStateGuard};
 
 use crate::exit::{is_call_interrupted, run_body};
+use crate::failures::record_interrupting_calls;
 
 /// Success. The values of the codes never change.
 pub const EPOCHSTORE_OK: c_int = 0;
@@ -46,6 +47,9 @@ pub const EPOCHSTORE_ERROR_INTERNAL: c_int = 15;
 /// The library and the servers have different wire formats. Install the same release on both.
 pub const EPOCHSTORE_ERROR_VERSION_MISMATCH: c_int = 16;
 
+pub(crate) const INTERRUPTION_MESSAGE: &CStr =
+    c"a signal handler or its exit() has interrupted another call of this thread; set a flag in the handler instead";
+
 /// The process that has the library's threads, or 0 before the first run is opened.
 static OWNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
 
@@ -56,6 +60,7 @@ thread_local! {
 }
 
 /// Why a call failed.
+#[derive(Clone)]
 pub(crate) struct Failure {
     pub(crate) code: c_int,
     pub(crate) message: String,
@@ -97,6 +102,10 @@ pub(crate) fn run_call(body: impl FnOnce() -> Result<()>) -> c_int {
         return EPOCHSTORE_ERROR_IO;
     }
     let _host_state = HostStateGuard::save_state();
+    let body = || {
+        record_interrupting_calls();
+        body()
+    };
     let result = catch_unwind(AssertUnwindSafe(|| check_process().and_then(|()| run_body(body))));
     match result.unwrap_or_else(|payload| Err(describe_panic(&*payload))) {
         Ok(()) => EPOCHSTORE_OK,
@@ -145,8 +154,7 @@ fn store_message(mut message: CString) {
 pub extern "C" fn epochstore_get_error_message() -> *const c_char {
     // Every call fails in this state, without storing a message.
     if is_call_interrupted() {
-        return c"a signal handler or its exit() has interrupted another call of this thread; set a flag in the handler instead"
-            .as_ptr();
+        return INTERRUPTION_MESSAGE.as_ptr();
     }
     access_message(|stored| stored.borrow().as_ptr())
 }

@@ -2,7 +2,6 @@
 
 use std::ffi::{c_char, c_int, c_void};
 use std::mem::MaybeUninit;
-use std::sync::Arc;
 
 use epochstore_client::{Blocking, Bytes, Error};
 use epochstore_dataset::{CheckpointWriter, Decomposition, VariableDefinition, VariableReader, VariableWriter};
@@ -11,7 +10,8 @@ use crate::arguments::{
     borrow_output, check_c_text, has_flag, read_data_type, read_slice, read_text, read_texts, require_pointer,
     reset_output,
 };
-use crate::handles::{Handle, Reader, get_decomposition, get_reader, get_writer};
+use crate::failures::{run_get_start, run_write_call};
+use crate::handles::{Handle, Reader, get_decomposition, get_reader};
 use crate::selection::{Extents, RawSelection, read_hyperslab, read_selection};
 use crate::status::{Result, reject_argument, run_call};
 
@@ -21,25 +21,18 @@ use crate::status::{Result, reject_argument, run_call};
 pub const EPOCHSTORE_ZERO_COPY: c_int = 2;
 
 /// Requires the crate's contract for `name`.
-unsafe fn open_writer(checkpoint: Handle, name: *const c_char) -> Result<(Blocking<CheckpointWriter>, VariableWriter)> {
-    let writer = get_writer(checkpoint)?;
+unsafe fn open_writer(writer: &Blocking<CheckpointWriter>, name: *const c_char) -> Result<VariableWriter> {
     // SAFETY: the caller's guarantee.
-    let variable = writer.block_on(writer.open_variable(unsafe { read_text("name", name) }?))?;
-    Ok((writer, variable))
+    Ok(writer.block_on(writer.open_variable(unsafe { read_text("name", name) }?))?)
 }
 
 /// Opens a variable for a get into a buffer of `data_type`. Requires the crate's contract for both texts.
-unsafe fn open_reader(
-    checkpoint: Handle,
-    name: *const c_char,
-    data_type: *const c_char,
-) -> Result<(Arc<Reader>, VariableReader)> {
-    let reader = get_reader(checkpoint)?;
+unsafe fn open_reader(reader: &Reader, name: *const c_char, data_type: *const c_char) -> Result<VariableReader> {
     // SAFETY: the caller's guarantee.
     unsafe {
         let variable = reader.open_variable(read_text("name", name)?)?;
         check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
-        Ok((reader, variable))
+        Ok(variable)
     }
 }
 
@@ -56,8 +49,8 @@ unsafe fn check_data_type(name: &str, definition: &VariableDefinition, data_type
 }
 
 /// Copies the selected elements from `buffer` and queues them for writing. `data_type` must be the variable's, and
-/// `buffer_bytes` the size of the whole buffer. `flags` is 0 or EPOCHSTORE_ZERO_COPY. A later put, flush or commit
-/// reports a failure of the write.
+/// `buffer_bytes` the size of the whole buffer. `flags` is 0 or EPOCHSTORE_ZERO_COPY. Every later put, flush and commit
+/// reports a failure of this call or its write, unless an argument was refused.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_put(
     checkpoint: Handle,
@@ -69,8 +62,8 @@ pub unsafe extern "C" fn epochstore_put(
     flags: c_int,
 ) -> c_int {
     // SAFETY: the crate's contract, and that of the flag for the lifetime of a shared buffer.
-    run_call(|| unsafe {
-        let (writer, variable) = open_writer(checkpoint, name)?;
+    run_write_call(checkpoint, |writer| unsafe {
+        let variable = open_writer(writer, name)?;
         check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
         let (hyperslab, layout) = read_selection(selection, variable.get_definition())?;
         let buffer = read_slice("buffer", buffer.cast(), buffer_bytes)?;
@@ -93,8 +86,8 @@ pub unsafe extern "C" fn epochstore_put_extents(
     flags: c_int,
 ) -> c_int {
     // SAFETY: the crate's contract, and that of the flag for the lifetime of a shared buffer.
-    run_call(|| unsafe {
-        let (writer, variable) = open_writer(checkpoint, name)?;
+    run_write_call(checkpoint, |writer| unsafe {
+        let variable = open_writer(writer, name)?;
         check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
         let boxes = require_pointer("extents", extents)?.read_boxes(|boxes| variable.prepare_boxes(boxes))?;
         writer.block_on(put_boxes(&variable, &boxes, read_slice("buffer", buffer.cast(), buffer_bytes)?, flags))
@@ -113,8 +106,8 @@ pub unsafe extern "C" fn epochstore_put_decomposed(
     flags: c_int,
 ) -> c_int {
     // SAFETY: the crate's contract, and that of the flag for the lifetime of a shared buffer.
-    run_call(|| unsafe {
-        let (writer, variable) = open_writer(checkpoint, name)?;
+    run_write_call(checkpoint, |writer| unsafe {
+        let variable = open_writer(writer, name)?;
         check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
         let boxes = get_decomposition(decomposition)?;
         writer.block_on(put_boxes(&variable, &boxes, read_slice("buffer", buffer.cast(), buffer_bytes)?, flags))
@@ -143,8 +136,8 @@ pub unsafe extern "C" fn epochstore_put_strings(
     text_count: usize,
 ) -> c_int {
     // SAFETY: the crate's contract.
-    run_call(|| unsafe {
-        let (writer, variable) = open_writer(checkpoint, name)?;
+    run_write_call(checkpoint, |writer| unsafe {
+        let variable = open_writer(writer, name)?;
         let hyperslab = read_hyperslab(selection, variable.get_definition())?;
         Ok(writer.block_on(variable.put_strings(&hyperslab, &read_texts("texts", texts, text_count)?))?)
     })
@@ -163,7 +156,8 @@ pub unsafe extern "C" fn epochstore_get(
 ) -> c_int {
     // SAFETY: the crate's contract.
     run_call(|| unsafe {
-        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+        let reader = get_reader(checkpoint)?;
+        let variable = open_reader(&reader, name, data_type)?;
         let (hyperslab, layout) = read_selection(selection, variable.get_definition())?;
         let buffer = borrow_output("buffer", buffer.cast(), buffer_bytes)?;
         Ok(reader.checkpoint.block_on(variable.get(&hyperslab, buffer, &layout))?)
@@ -182,7 +176,8 @@ pub unsafe extern "C" fn epochstore_get_extents(
 ) -> c_int {
     // SAFETY: the crate's contract.
     run_call(|| unsafe {
-        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+        let reader = get_reader(checkpoint)?;
+        let variable = open_reader(&reader, name, data_type)?;
         let boxes = require_pointer("extents", extents)?.read_boxes(|boxes| variable.prepare_boxes(boxes))?;
         let buffer = borrow_output("buffer", buffer.cast(), buffer_bytes)?;
         Ok(reader.checkpoint.block_on(variable.get_decomposed(&boxes, buffer))?)
@@ -201,7 +196,8 @@ pub unsafe extern "C" fn epochstore_get_decomposed(
 ) -> c_int {
     // SAFETY: the crate's contract.
     run_call(|| unsafe {
-        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+        let reader = get_reader(checkpoint)?;
+        let variable = open_reader(&reader, name, data_type)?;
         let boxes = get_decomposition(decomposition)?;
         let buffer = borrow_output("buffer", buffer.cast::<u8>(), buffer_bytes)?;
         Ok(reader.checkpoint.block_on(variable.get_decomposed(&boxes, buffer))?)
@@ -221,8 +217,8 @@ pub unsafe extern "C" fn epochstore_start_get(
     buffer_bytes: usize,
 ) -> c_int {
     // SAFETY: the crate's contract, and that of epochstore_start_get() for the lifetime of the buffer.
-    run_call(|| unsafe {
-        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+    run_get_start(checkpoint, |reader| unsafe {
+        let variable = open_reader(reader, name, data_type)?;
         let (hyperslab, layout) = read_selection(selection, variable.get_definition())?;
         let buffer = borrow_output("buffer", buffer.cast::<u8>(), buffer_bytes)?;
         Ok(reader.checkpoint.block_on(async { variable.start_get(&hyperslab, buffer, &layout).map(drop) })?)
@@ -240,16 +236,17 @@ pub unsafe extern "C" fn epochstore_start_get_decomposed(
     buffer_bytes: usize,
 ) -> c_int {
     // SAFETY: the crate's contract, and that of epochstore_start_get() for the lifetime of the buffer.
-    run_call(|| unsafe {
-        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+    run_get_start(checkpoint, |reader| unsafe {
+        let variable = open_reader(reader, name, data_type)?;
         let boxes = get_decomposition(decomposition)?;
         let buffer = borrow_output("buffer", buffer.cast::<u8>(), buffer_bytes)?;
         Ok(reader.checkpoint.block_on(async { variable.start_get_decomposed(&boxes, buffer).map(drop) })?)
     })
 }
 
-/// Returns when every get that was started through this handle has ended. After a failure their selected elements are
-/// undefined, and every later start, wait and close of the handle returns that failure. Blocking gets still work.
+/// Returns when every get that was started through this handle has ended. After a failure, also of a start whose
+/// arguments were valid, their selected elements are undefined, and every later start, wait and close of the handle returns
+/// that failure. Blocking gets still work.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_wait_for_gets(checkpoint: Handle) -> c_int {
     run_call(|| get_reader(checkpoint)?.wait_for_gets())

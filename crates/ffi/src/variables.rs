@@ -4,14 +4,16 @@ use std::ffi::{c_char, c_int};
 use std::mem::MaybeUninit;
 use std::ptr::null;
 
-use epochstore_dataset::{Compression, DataType, VariableDefinition, VariableReader};
+use epochstore_client::Blocking;
+use epochstore_dataset::{CheckpointWriter, Compression, DataType, VariableDefinition, VariableReader};
 
 use crate::arena::{Arena, export_list};
 use crate::arguments::{
     check_c_text, convert_dimension_count, read_coordinates, read_data_type, read_slice, read_text, read_texts,
     require_pointer, reset_output,
 };
-use crate::handles::{Handle, Reader, get_reader, get_writer};
+use crate::failures::run_write_call;
+use crate::handles::{Handle, Reader, get_reader};
 use crate::metadata::Variable;
 use crate::status::{Result, run_call};
 
@@ -93,8 +95,8 @@ fn load_variables(reader: &Reader) -> Result<&[Variable]> {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_define(checkpoint: Handle, variable: Option<&Variable>) -> c_int {
     // SAFETY: the crate's contract.
-    run_call(|| unsafe {
-        define_variables(checkpoint, std::slice::from_ref(require_pointer("variable", variable)?), None)
+    run_write_call(checkpoint, |writer| unsafe {
+        define_variables(writer, std::slice::from_ref(require_pointer("variable", variable)?), None)
     })
 }
 
@@ -102,7 +104,7 @@ pub unsafe extern "C" fn epochstore_define(checkpoint: Handle, variable: Option<
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_define_variables(checkpoint: Handle, list: *const Variable, count: usize) -> c_int {
     // SAFETY: the crate's contract.
-    run_call(|| unsafe { define_variables(checkpoint, read_slice("list", list, count)?, None) })
+    run_write_call(checkpoint, |writer| unsafe { define_variables(writer, read_slice("list", list, count)?, None) })
 }
 
 /// Like epochstore_define_variables(). `compression` is "auto", "none" or "max", or NULL for the container's setting.
@@ -115,16 +117,19 @@ pub unsafe extern "C" fn epochstore_define_with_compression(
     compression: *const c_char,
 ) -> c_int {
     // SAFETY: the crate's contract.
-    run_call(|| unsafe {
+    run_write_call(checkpoint, |writer| unsafe {
         let name = (!compression.is_null()).then(|| read_text("compression", compression)).transpose()?;
         let compression = name.map(str::parse).transpose().map_err(epochstore_client::Error::from)?;
-        define_variables(checkpoint, read_slice("list", list, count)?, compression)
+        define_variables(writer, read_slice("list", list, count)?, compression)
     })
 }
 
 /// Requires the crate's contract for the pointers in `variables`.
-unsafe fn define_variables(checkpoint: Handle, variables: &[Variable], compression: Option<Compression>) -> Result<()> {
-    let writer = get_writer(checkpoint)?;
+unsafe fn define_variables(
+    writer: &Blocking<CheckpointWriter>,
+    variables: &[Variable],
+    compression: Option<Compression>,
+) -> Result<()> {
     // SAFETY: the caller's guarantee.
     let definitions = variables.iter().map(|variable| unsafe {
         let name = read_text("name", variable.name)?;

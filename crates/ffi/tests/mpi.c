@@ -37,6 +37,8 @@ static void test_background_commits(MPI_Comm comm, int rank) {
     int status = rank == 1 ? epochstore_set_error(EPOCHSTORE_ERROR_IO, "the model diverged") : EPOCHSTORE_OK;
     if (rank != 2) CHECK_OK(epochstore_mpi_start_commit(comm, next_checkpoint, status));
     CHECK_ERROR(epochstore_mpi_wait_for_commit(comm, &next_checkpoint, -1), INCOMPLETE, "the model diverged");
+    CHECK_ERROR(epochstore_mpi_test_commit(comm, &next_checkpoint, &is_done), INCOMPLETE, "has failed earlier");
+    CHECK(is_done && !epochstore_close(next_checkpoint));
 
     int32_t value;
     epochstore_selection selection = {.dimension_count = 1, .start = INDEXES(rank), .count = INDEXES(1)};

@@ -36,7 +36,7 @@ mod _native {
         reader::{NativeReader, NativeVariableReader},
         runtime::{NativeTask, fail_exit, finish_commits, set_thread_count},
         transfer::{copy_checkpoint, export_checkpoint, import_checkpoint, verify_archive, verify_checkpoint},
-        writer::{NativeVariableWriter, NativeWriter},
+        writer::{NativeHandleGroup, NativeVariableWriter, NativeWriter},
     };
 
     #[pymodule_export]

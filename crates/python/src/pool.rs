@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use crate::container::NativeContainer;
 use crate::reader::NativeReader;
 use crate::runtime::{ProcessLocal, block_on};
-use crate::writer::NativeWriter;
+use crate::writer::{NativeHandleGroup, NativeWriter};
 
 #[pyclass(frozen, name = "Pool")]
 pub(crate) struct NativePool(ProcessLocal<Pool>);
@@ -85,7 +85,9 @@ impl NativePool {
         block_on(py, async || CheckpointReader::attach(&self.0, ReaderHandle::decode(handle)?)).map(NativeReader::new)
     }
 
-    fn attach_writer(&self, py: Python<'_>, handle: &[u8]) -> PyResult<NativeWriter> {
-        block_on(py, async || CheckpointWriter::attach(&self.0, WriterHandle::decode(handle)?)).map(NativeWriter::new)
+    fn attach_writer(&self, py: Python<'_>, handle: &[u8], group: &NativeHandleGroup) -> PyResult<NativeWriter> {
+        let attach =
+            async || CheckpointWriter::attach_to_group(&self.0, WriterHandle::decode(handle)?, group.0.clone());
+        block_on(py, attach).map(NativeWriter::new)
     }
 }

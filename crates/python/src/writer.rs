@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_client::{Bytes, Result};
-use epochstore_dataset::{CheckpointWriter, VariableWriter};
+use epochstore_client::{Bytes, Error, Result};
+use epochstore_dataset::{CheckpointWriter, HandleGroup, VariableWriter};
 use pyo3::prelude::*;
 
 use crate::buffer::{Memory, share_bytes};
@@ -45,6 +45,22 @@ impl AsRef<[u8]> for CountedBuffer {
     }
 }
 
+/// This process's handles of one attempt.
+#[pyclass(frozen, name = "HandleGroup")]
+pub(crate) struct NativeHandleGroup(pub(crate) ProcessLocal<Arc<HandleGroup>>);
+
+#[pymethods]
+impl NativeHandleGroup {
+    #[new]
+    fn new() -> Self {
+        Self(Arc::<HandleGroup>::default().into())
+    }
+
+    fn record_failure(&self, message: String) {
+        self.0.record_failure(&Error::ConditionFailed(message));
+    }
+}
+
 #[pyclass(frozen, name = "Writer")]
 pub(crate) struct NativeWriter(ProcessLocal<CheckpointWriter>, BufferCounter);
 
@@ -62,6 +78,27 @@ impl NativeWriter {
 impl NativeWriter {
     fn prepare_handle(&self) -> Vec<u8> {
         self.0.prepare_handle().encode()
+    }
+
+    fn get_group(&self) -> NativeHandleGroup {
+        NativeHandleGroup(self.0.get_group().clone().into())
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.0.get_timeout()
+    }
+
+    fn fail_call(&self, py: Python<'_>, message: String) -> PyResult<()> {
+        block_on(py, async || {
+            if self.0.check_failure().is_ok() {
+                self.0.fail_call(&Error::ConditionFailed(message)).await;
+            }
+            Ok(())
+        })
+    }
+
+    fn fail_block(&self, py: Python<'_>, reason: &str) {
+        py.detach(|| exclude_fork(|| self.0.fail_block(reason)));
     }
 
     fn publish_handle(&self, py: Python<'_>) -> PyResult<()> {

@@ -20,6 +20,7 @@ use super::fetch::{BATCH_STEP_COUNT_MAX, StepData, compute_batch_bytes, fetch_ba
 use super::plan::Step;
 use crate::VariableReader;
 use crate::variable_reader::{PreparedGet, Storage};
+use crate::write::is_refused_argument;
 
 /// The unfinished non-blocking gets of one open checkpoint.
 #[derive(Default)]
@@ -38,6 +39,8 @@ struct QueueState {
     deferred: Option<Vec<QueuedGet>>,
     /// Set from the beginning of an exchange until it has succeeded.
     is_exchange_incomplete: bool,
+    /// The first failure of a start. The gets that were queued before it continue.
+    start_failure: Option<Error>,
 }
 
 pub(super) struct QueuedGet {
@@ -79,16 +82,19 @@ impl<B> PendingGet<B> {
 }
 
 impl GetQueue {
-    /// Queues `request`, which is `None` if it selects no element.
+    /// Queues `request`, which is `None` if it selects no element. Its failure is permanent, unless an argument was refused.
     pub(crate) fn start_get<B: AsMut<[u8]> + Send + 'static>(
         self: &Arc<Self>,
         variable: &VariableReader,
-        request: Option<PreparedGet>,
+        request: Result<Option<PreparedGet>>,
         buffer: B,
     ) -> Result<PendingGet<B>> {
         let (sender, receiver) = oneshot::channel();
         let (output, mut state) = (Box::new((buffer, sender)), self.state.lock());
         self.check_failure(&state)?;
+        let request = request.inspect_err(|error| {
+            state.start_failure = (!is_refused_argument(error)).then(|| error.clone());
+        })?;
         match request.map(|request| (variable.clone(), request)) {
             Some((variable, request)) => match &mut state.deferred {
                 Some(deferred) => deferred.push(QueuedGet { variable, request, output }),
@@ -152,7 +158,7 @@ impl GetQueue {
     }
 
     fn check_failure(&self, state: &QueueState) -> Result<()> {
-        self.progress.borrow().1.clone().map_or(Ok(()), Err)?;
+        state.start_failure.clone().or_else(|| self.progress.borrow().1.clone()).map_or(Ok(()), Err)?;
         if state.is_exchange_incomplete {
             let message = "the collective gets of this checkpoint handle have not completed; open the checkpoint again";
             return Err(Error::Io(message.into()));

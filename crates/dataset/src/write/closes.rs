@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Result, Stream};
+use epochstore_client::{Error, Object, Result, Stream};
 use epochstore_protocol::Backoff;
 
-use super::WriterTable;
-use super::output::build_failure_error;
+use super::{WriterTable, build_failure_error};
 use crate::format::{CloseRecord, WriterState};
 
-/// How long a commit waits for the close of a writer that has flushed. A barrier between the flush and the close releases
-/// that writer and the committing process at the same time.
-pub(super) const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_DELAY_MIN: Duration = Duration::from_millis(1);
 const POLL_DELAY_MAX: Duration = Duration::from_millis(250);
+
+/// Returns how long a commit waits for the close of a writer that has flushed. A barrier between the flush and the close
+/// releases that writer and the committing process at the same time, and the close may take as long as any request.
+pub(super) fn get_close_timeout(object: &Object) -> Duration {
+    object.get_container().get_pool().get_session().get_options().timeout
+}
 
 /// What the next close of an attached handle must record.
 #[derive(Default)]
@@ -43,6 +45,18 @@ impl PendingClose {
     /// Returns whether the handle has neither flushed a stream nor closed as a writer.
     pub(super) fn is_handle_unused(&self) -> bool {
         !self.has_flushed && self.record.writer_id.is_none()
+    }
+
+    pub(super) fn has_writer_id(&self) -> bool {
+        self.record.writer_id.is_some()
+    }
+
+    pub(super) fn get_stream_count(&self) -> u64 {
+        self.record.stream_count
+    }
+
+    pub(super) fn get_last_stream(&self) -> Option<Stream> {
+        self.last_stream.clone()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -85,37 +99,67 @@ impl CloseWatcher {
     }
 }
 
+/// What only the committing handle knows about its attempt.
+#[derive(Clone, Copy)]
+pub(crate) struct CloseRequirements {
+    /// The count of its own flush records.
+    pub(crate) owner_stream_count: u64,
+    /// Whether the commit has waited for a permanent close of every writer.
+    pub(crate) has_permanent_closes: bool,
+}
+
 /// The closes of an attempt whose streams are final.
+#[derive(Default)]
 pub(crate) struct CloseSet {
     /// The count of the streams of attached handles.
     stream_count: u64,
+    /// The count of the owner's acknowledged flush records that the pool lacks.
+    lost_stream_count: u64,
+    /// The count of the writers that were counted by a close, and wrote again.
+    reopened_count: usize,
     closes: Vec<CloseRecord>,
     /// The branch of the whole pool's last start, if that was during the attempt.
     cold_start_branch: Option<u64>,
 }
 
 impl CloseSet {
-    pub(crate) fn from_states(states: &[WriterState], cold_start_branch: Option<u64>) -> Self {
-        let streams =
-            states.iter().filter(|state| matches!(state, WriterState::Flushed(record) if !record.is_from_owner));
+    pub(crate) fn from_states(
+        states: &[WriterState],
+        requirements: CloseRequirements,
+        cold_start_branch: Option<u64>,
+    ) -> Self {
+        let count_streams = |is_from_owner| {
+            let is_selected =
+                |state: &&_| matches!(state, WriterState::Flushed(record) if record.is_from_owner == is_from_owner);
+            states.iter().filter(is_selected).count() as u64
+        };
+        let reopened_count = states.iter().filter(|state| matches!(state, WriterState::Reopened)).count();
         Self {
-            stream_count: streams.count() as u64,
+            stream_count: count_streams(false),
+            lost_stream_count: requirements.owner_stream_count.saturating_sub(count_streams(true)),
+            reopened_count: if requirements.has_permanent_closes { 0 } else { reopened_count },
             closes: states.iter().filter_map(WriterState::find_close).collect(),
             cold_start_branch,
         }
     }
 
-    /// Fails unless every stream is closed within [`CLOSE_TIMEOUT`], and `writer_count` writers, the owner included, have
+    /// Fails unless every stream is closed within the client's timeout, and `writer_count` writers, the owner included, have
     /// closed by then. It sends no request if every stream is closed already.
     pub(crate) async fn verify_writers(mut self, writers: &WriterTable, writer_count: u32, step: i64) -> Result<()> {
         // The sum of the delays excludes failovers, and any time for which the job is suspended.
         let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
-        while self.count_closed_streams() < self.stream_count && wait_duration < CLOSE_TIMEOUT {
+        let timeout = get_close_timeout(&writers.object);
+        while self.count_closed_streams() < self.stream_count && wait_duration < timeout {
             let delay = backoff.take_mean_delay();
             tokio::time::sleep(delay).await;
             wait_duration += delay;
-            self.closes =
-                writers.load_closes(|_| true).await?.iter().filter_map(|(_, state)| state.find_close()).collect();
+            self.closes.clear();
+            for (_, state) in writers.load_closes(|_| true).await? {
+                match state {
+                    WriterState::Failed(reason) => return Err(build_failure_error(step, &reason)),
+                    state => self.closes.extend(state.find_close()),
+                }
+            }
         }
         match self.describe_defect(writer_count) {
             Some(defect) => Err(Error::ConditionFailed(format!("step {step} cannot commit: {defect}"))),
@@ -146,7 +190,12 @@ impl CloseSet {
     fn describe_defect(&self, writer_count: u32) -> Option<String> {
         let closed_stream_count = self.count_closed_streams();
         let closed_writer_count = self.count_writers(|_| true);
-        if closed_stream_count < self.stream_count {
+        if self.lost_stream_count > 0 {
+            Some(format!(
+                "the pool lacks {} flushes of the process that began it, as after a restore; write the step again",
+                self.lost_stream_count
+            ))
+        } else if closed_stream_count < self.stream_count {
             Some(format!(
                 "no close has followed {} flushes: a rank has died, or must close its handle or leave its `with` block \
                  before the commit",
@@ -159,6 +208,13 @@ impl CloseSet {
                 "writer_count={writer_count}, but only {closed_writer_count} writers have closed; a Python process \
                  counts once, when it leaves a `with` block or calls close(), and not after a put or flush; if no \
                  process has died, call close() in each, or omit writer_count and write every element"
+            ))
+        } else if writer_count > 1 && self.reopened_count > 0 {
+            Some(format!(
+                "{} writers have written again after a `with` block or close() had counted them as finished, so \
+                 writer_count={writer_count} cannot detect their death; put one `with` block around all puts of a \
+                 process, use a shared commit, or give writer_count=1 and collect every task's result",
+                self.reopened_count
             ))
         } else {
             self.may_lack_writes(writer_count).then(|| {
@@ -180,7 +236,7 @@ mod tests {
         let closes =
             closes.map(|(stream_count, writer_id)| CloseRecord { stream_count, writer_id, ..Default::default() });
         let describe_defect = |stream_count, writer_count| {
-            CloseSet { stream_count, closes: closes.into(), cold_start_branch: None }.describe_defect(writer_count)
+            CloseSet { stream_count, closes: closes.into(), ..Default::default() }.describe_defect(writer_count)
         };
         assert_eq!(describe_defect(4, 3), None);
         assert!(describe_defect(4, 4).unwrap().contains("only 3 writers"));
@@ -197,7 +253,7 @@ mod tests {
                 is_permanent,
                 cold_start_branch: Some(branch),
             });
-            CloseSet { stream_count: 0, closes: closes.collect(), cold_start_branch: Some(2) }
+            CloseSet { closes: closes.collect(), cold_start_branch: Some(2), ..Default::default() }
                 .may_lack_writes(writer_count)
         };
         let (permanent, earlier, later) = ((7, true, 1), (8, false, 1), (8, false, 2));

@@ -7,9 +7,9 @@ use epochstore_client::{Error, Object, ReadPosition, Result};
 use epochstore_protocol::{Threshold, define_threshold};
 use indexmap::IndexMap;
 
-use super::output::build_failure_error;
+use super::build_failure_error;
 use super::pages::{PageStreams, write_streams};
-use super::reclamation::{free_overwritten_units, should_search_overwrites};
+use super::reclamation::{free_overwritten_units, measure_live_bytes, should_search_overwrites};
 use super::replication::{choose_variables, read_variables};
 use super::schemas::{load_schemas, split_digest};
 use super::stream_set::{EarlierManifest, StreamSet};
@@ -51,6 +51,7 @@ pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<
         match state {
             WriterState::Accepting
             | WriterState::Closed(_)
+            | WriterState::Reopened
             | WriterState::LegacyInBlock
             | WriterState::LegacyIdle
             | WriterState::LegacyUnclosed
@@ -119,8 +120,7 @@ pub(crate) async fn merge_records(
         }
         let manifest = Arc::new(manifest);
         if !(std::mem::take(&mut may_search) && should_search_overwrites(&manifest, &entries, piece_count)) {
-            let stored_bytes =
-                entries.iter().map(|entry| entry.location.get_stored_length()).fold(0, u64::saturating_add);
+            let stored_bytes = Box::pin(measure_live_bytes(object, &manifest, &entries)).await?;
             let copy_count = copy_count as u32;
             return Ok(MergedAttempt { manifest, pages: page_streams, attributes, copy_count, stored_bytes });
         }

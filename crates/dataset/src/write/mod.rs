@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `queue` | the writes in flight, their memory bound and their first failure |
 //! | `output` | a handle's current stream, from its registration to its flush record |
+//! | `failures` | a handle's first failure, and its report to the commit |
+//! | `handle_group` | the handles that are one writer |
 //! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
 //! | `encoder`, `packer` | compress its logical units, and fill its stored units |
 //! | `overwrites`, `reclamation` | finds and frees the units that later puts have overwritten |
@@ -25,7 +27,9 @@ mod declarations;
 mod deferred;
 mod directory;
 mod encoder;
+mod failures;
 mod grouping;
+mod handle_group;
 mod merge;
 mod output;
 mod overwrites;
@@ -46,11 +50,13 @@ mod units;
 mod writers;
 
 pub(crate) use array::ArrayWriter;
-pub(crate) use closes::{CloseSet, CloseWatcher};
+pub(crate) use closes::{CloseRequirements, CloseSet, CloseWatcher};
 pub(crate) use declarations::Declarations;
 pub(crate) use deferred::build_index_shard;
+pub(crate) use failures::{build_failure_error, is_outage, is_refused_argument};
+pub use handle_group::HandleGroup;
 pub(crate) use merge::{count_manifest_copies, merge_records, sort_flush_records};
-pub(crate) use output::{AttachOptions, Output, OutputCall, build_failure_error};
+pub(crate) use output::{AttachOptions, Output, OutputCall};
 pub(crate) use pages::{PageStreams, write_streams};
 pub(crate) use reclamation::find_stored_units;
 pub(crate) use string_overwrites::BlobLog;

@@ -5,7 +5,7 @@
 //! A flush does not imply that the rank has finished: only its close does.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Stream};
@@ -13,8 +13,10 @@ use epochstore_protocol::{Compression, Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use super::closes::{CLOSE_TIMEOUT, PendingClose};
+use super::closes::{PendingClose, get_close_timeout};
 use super::encoder::PieceShape;
+use super::failures::{FailureReport, build_failure_error, is_outage};
+use super::handle_group::HandleGroup;
 use super::overwrites::PieceLog;
 use super::packer::PipelineLoad;
 use super::queue::{FailureGuard, WriteQueue, create_queue};
@@ -36,7 +38,6 @@ const PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 18, 2..=12);
 /// Between flushes, a handle looks for overwritten units whenever it has written this many.
 const SEARCH_INTERVAL_UNIT_COUNT: u64 = 8;
 const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const REASON_BYTES_MAX: usize = 512;
 /// Pooled buffers are freed this long after a flush, unless the handle is writing again.
 const RELEASE_DELAY: Duration = Duration::from_millis(200);
 
@@ -53,10 +54,12 @@ pub(crate) struct Output {
     is_closed: AtomicBool,
     /// Whether the commit has closed this output, so that the last stream needs no ticket.
     is_committing: AtomicBool,
-    /// Whether the pool has denied a failure report, so that the commit cannot learn of this handle's failure.
-    pub(crate) is_report_denied: AtomicBool,
+    pub(super) report: FailureReport,
+    pub(super) group: Arc<HandleGroup>,
+    /// The count of the registered streams that no stored close covers. Each makes the commit fail.
+    unclosed_stream_count: Arc<AtomicU64>,
     /// Whether the attempt has a writer count, so that even a close without any earlier call must be recorded.
-    has_writer_count: bool,
+    pub(super) has_writer_count: bool,
     /// The count of the blocks that have been entered and not left.
     pub(crate) block_count: AtomicUsize,
     /// It changes only under the lock of `stream`.
@@ -97,12 +100,13 @@ impl Output {
         object: Object,
         AttemptId { serial, step }: AttemptId,
         attach_options: Option<AttachOptions>,
+        group: Arc<HandleGroup>,
     ) -> Arc<Self> {
         let is_owner = attach_options.is_none();
         let AttachOptions { marker_epoch, has_writer_count, .. } = attach_options.unwrap_or_default();
         let (is_closed, block_count, pending_close, stream) = Default::default();
         let queue = create_queue(step, object.get_container().get_pool());
-        Arc::new(Self {
+        let output = Arc::new(Self {
             states: StateWriter { object: object.clone(), marker_epoch, closing_stream: Arc::default() },
             object,
             step,
@@ -112,13 +116,38 @@ impl Output {
             load: Arc::default(),
             is_closed,
             is_committing: false.into(),
-            is_report_denied: false.into(),
+            report: FailureReport::default(),
+            group,
+            unclosed_stream_count: Arc::default(),
             has_writer_count,
             block_count,
             pending_close,
             pieces: Arc::default(),
             stream,
-        })
+        });
+        output.group.add_output(&output);
+        output
+    }
+
+    pub(crate) fn get_attempt(&self) -> AttemptId {
+        AttemptId { serial: self.serial, step: self.step }
+    }
+
+    pub(crate) fn get_group(&self) -> &Arc<HandleGroup> {
+        &self.group
+    }
+
+    /// Returns the count of the flush records since the last close, which the owner never stores.
+    pub(crate) fn count_flushed_streams(&self) -> u64 {
+        self.pending_close.lock().get_stream_count()
+    }
+
+    pub(super) fn are_streams_closed(&self) -> bool {
+        self.unclosed_stream_count.load(Ordering::SeqCst) == 0
+    }
+
+    pub(super) fn has_open_block(&self) -> bool {
+        self.block_count.load(Ordering::SeqCst) > 0
     }
 
     /// Refuses calls from now on. Those in progress continue.
@@ -137,15 +166,6 @@ impl Output {
         self.states.has_permanent_close(position).await
     }
 
-    /// Fails every later call and flush with an error that quotes `reason`. It sends no request.
-    pub(crate) fn record_failure(&self, reason: &str) {
-        self.queue.record_failure(build_failure_error(self.step, reason));
-    }
-
-    pub(crate) fn check_failure(&self) -> Result<()> {
-        self.queue.check_failure()
-    }
-
     pub(crate) fn check_open(&self) -> Result<()> {
         if self.is_closed.load(Ordering::SeqCst) {
             let (step, action) =
@@ -155,7 +175,7 @@ impl Output {
         Ok(())
     }
 
-    /// Starts a put or a declaration whose arguments have been accepted.
+    /// Starts a put or a declaration whose arguments have been accepted, within [`Self::run_call`].
     pub(crate) async fn begin_call(&self) -> Result<OutputCall> {
         self.object.get_container().get_pool().get_session().check_memory()?;
         let guard = self.queue.create_guard();
@@ -163,6 +183,12 @@ impl Output {
         // Checked under the lock, so that the flush of a commit misses no put.
         if let Err(error) = self.check_open().and_then(|()| self.queue.check_failure()) {
             return guard.record_result(Ok(())).and(Err(error));
+        }
+        if self.group.has_counted_close.load(Ordering::SeqCst)
+            && !self.group.has_reopened.load(Ordering::SeqCst)
+            && let Err(error) = Box::pin(self.store_reopening()).await
+        {
+            return guard.record_result(Err(error.clone())).and(Err(error));
         }
         if stream.as_ref().is_none_or(|stream| PIECE_COUNT_MAX.is_reached_by(stream.table.get_piece_count()))
             && let Err(error) = Box::pin(self.replace_stream(&mut stream)).await
@@ -177,22 +203,48 @@ impl Output {
 
     /// Waits until every earlier call is durable. The work continues if this future is dropped.
     pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
-        let mut slot = self.stream.clone().lock_owned().await;
-        // The commit waits only for the close of a stream, so a counted rank without puts flushes an empty one.
-        if self.has_writer_count && slot.is_none() && self.pending_close.lock().is_handle_unused() {
-            self.queue.check_failure()?;
-            self.queue.create_guard().record_result(Box::pin(self.replace_stream(&mut slot)).await)?;
-        }
-        self.run_flush(slot, false).await
+        let flush = async {
+            let mut slot = self.stream.clone().lock_owned().await;
+            // The commit waits only for the close of a stream, so a counted rank without puts flushes an empty one.
+            if self.has_writer_count && slot.is_none() && self.pending_close.lock().is_handle_unused() {
+                self.queue.check_failure()?;
+                self.queue.create_guard().record_result(Box::pin(self.replace_stream(&mut slot)).await)?;
+            }
+            self.run_flush(slot, false).await
+        };
+        self.inherit_group_failure();
+        let result = flush.await;
+        Box::pin(self.publish_failure(false)).await;
+        result
     }
 
     /// Flushes, and records that this attached handle has finished. Inside a block, the record is left to a later call.
     pub(crate) async fn flush_and_close(self: &Arc<Self>, writer_id: Option<u64>) -> Result<()> {
         let slot = self.stream.clone().lock_owned().await;
+        self.inherit_group_failure();
+        let had_failure = self.check_failure().is_err();
         if let Some(writer_id) = writer_id.filter(|_| self.has_writer_count) {
             self.pending_close.lock().set_writer_id(writer_id, self.is_closed.load(Ordering::SeqCst));
         }
-        self.run_flush(slot, !self.is_owner && self.block_count.load(Ordering::SeqCst) == 0).await
+        if self.pending_close.lock().has_writer_id() && !self.group.has_open_block() {
+            self.group.has_counted_close.store(true, Ordering::SeqCst);
+        }
+        let Err(error) = self.run_flush(slot, !self.is_owner && !self.has_open_block()).await else { return Ok(()) };
+        // Another handle of this writer has let the shared commit start, and has closed this one's streams before that.
+        let own_count = usize::from(self.is_committing.load(Ordering::SeqCst));
+        let is_redundant = self.group.closing_handle_count.load(Ordering::SeqCst) > own_count && !had_failure;
+        if matches!(error, Error::Fenced { .. }) && is_redundant && self.are_streams_closed() {
+            return Ok(());
+        }
+        // The process may exit next. A new outage has already taken a whole timeout.
+        Box::pin(self.publish_failure(!is_outage(&error) || (had_failure && self.are_streams_closed()))).await;
+        Err(error)
+    }
+
+    fn inherit_group_failure(&self) {
+        if let Some(error) = self.group.get_failure() {
+            self.queue.record_failure(error.clone());
+        }
     }
 
     async fn run_flush(
@@ -220,21 +272,20 @@ impl Output {
         result
     }
 
-    /// Fails unless all blocks of this handle are left within [`CLOSE_TIMEOUT`].
+    /// Fails unless all blocks of this handle are left within the client's timeout, and before a failure.
     pub(crate) async fn wait_for_blocks(&self) -> Result<()> {
-        // Counting the delays excludes any time for which the process is suspended.
-        for _ in 0..CLOSE_TIMEOUT.as_millis() / BLOCK_POLL_INTERVAL.as_millis() {
-            if self.block_count.load(Ordering::SeqCst) == 0 {
-                return Ok(());
+        // The sum of the delays excludes any time for which the process is suspended.
+        let (timeout, mut wait_duration) = (get_close_timeout(&self.object), Duration::ZERO);
+        while self.has_open_block() {
+            self.check_failure()?;
+            if wait_duration >= timeout {
+                let reason = format!("a thread has not left its `with` block within timeout={timeout:?}");
+                return Err(build_failure_error(self.step, &reason));
             }
             tokio::time::sleep(BLOCK_POLL_INTERVAL).await;
+            wait_duration += BLOCK_POLL_INTERVAL;
         }
-        Err(build_failure_error(self.step, "a thread has not left its `with` block, or left it by an exception"))
-    }
-
-    /// Fails every later call and the writes in flight, as a cancelled put does.
-    pub(crate) fn record_interruption(&self) {
-        drop(self.queue.create_guard());
+        Ok(())
     }
 
     /// Drops the unwritten data of a closed output, and waits until no buffer is referenced.
@@ -243,13 +294,17 @@ impl Output {
         let _ = self.queue.wait_for_writes().await;
     }
 
-    /// Fails every later call, and stores `reason` so that the commit fails too.
-    pub(crate) async fn report_failure(&self, reason: &str) -> Result<()> {
-        let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
-        self.record_failure(reason);
-        let result = self.states.store_state(&self.allocate_stream()?, &WriterState::Failed(reason.into())).await;
-        self.is_report_denied.fetch_or(matches!(result, Err(Error::PermissionDenied(_))), Ordering::SeqCst);
-        result
+    /// Stores a failure in place of the close of the last flush, for which a commit may be waiting.
+    pub(super) async fn store_failure(&self, reason: &str) -> Result<()> {
+        let last_stream = self.pending_close.lock().get_last_stream();
+        let stream = last_stream.map_or_else(|| self.allocate_stream(), Ok)?;
+        self.states.store_outcome(&stream, &WriterState::Failed(reason.into())).await
+    }
+
+    async fn store_reopening(&self) -> Result<()> {
+        self.states.store_state(&self.allocate_stream()?, &WriterState::Reopened).await?;
+        self.group.has_reopened.store(true, Ordering::SeqCst);
+        Ok(())
     }
 
     fn allocate_stream(&self) -> Result<Stream> {
@@ -262,6 +317,7 @@ impl Output {
             (self.allocate_stream()?, StreamTimer::start(self.object.get_container().clone(), self.serial));
         if !self.is_owner {
             self.states.store_state(&stream, &WriterState::Open).await?;
+            self.unclosed_stream_count.fetch_add(1, Ordering::SeqCst);
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone(), self.load.clone());
@@ -285,9 +341,12 @@ impl Output {
         let (close, last_stream) = self.pending_close.lock().take_record();
         let stream = last_stream.map_or_else(|| self.allocate_stream(), Ok)?;
         let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
+        let unclosed_count = self.unclosed_stream_count.clone();
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            states.store_close(&stream, close).await
+            states.store_close(&stream, close).await?;
+            unclosed_count.fetch_sub(close.stream_count, Ordering::SeqCst);
+            Ok(())
         })
     }
 
@@ -357,17 +416,16 @@ impl Output {
         self.pending_close.lock().add_stream(&stream);
         let close = is_closing.then(|| self.pending_close.lock().take_record().0);
         let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
+        let unclosed_count = self.unclosed_stream_count.clone();
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
             let storage = storage.await.expect("the write of the last unit has succeeded");
             let record = build_record(StreamFormat::Format6(layout_digest, storage.into()));
-            states.store_record(&stream, record, &schema, close).await
+            states.store_record(&stream, record, &schema, close).await?;
+            unclosed_count.fetch_sub(close.map_or(0, |close| close.stream_count), Ordering::SeqCst);
+            Ok(())
         })
     }
-}
-
-pub(crate) fn build_failure_error(step: i64, reason: &str) -> Error {
-    Error::ConditionFailed(format!("step {step} cannot commit: a rank has failed: {reason}"))
 }
 
 impl OutputCall {

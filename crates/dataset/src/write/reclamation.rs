@@ -96,12 +96,40 @@ pub(crate) async fn find_stored_units(
     stream: &StreamEntry,
     units: &Range<u64>,
 ) -> Result<Range<u64>> {
+    let (addresses, is_at_end) = locate_stored_bytes(index, stream, units).await?;
+    Ok(stream.location.get_unit_lengths().find_enclosed_units(addresses, is_at_end))
+}
+
+/// Returns the stored bytes of `streams`, without those of freed units. It reads only the indexes of streams that have any.
+pub(super) async fn measure_live_bytes(
+    object: &Object,
+    manifest: &Arc<Manifest>,
+    streams: &[StreamEntry],
+) -> Result<u64> {
+    let total_bytes = streams.iter().map(|entry| entry.location.get_stored_length()).fold(0, u64::saturating_add);
+    let freed =
+        Vec::from_iter(streams.iter().flat_map(|entry| entry.freed_units.iter().map(move |units| (entry, units))));
+    if freed.is_empty() {
+        return Ok(total_bytes);
+    }
+    let index = CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?;
+    let loads = freed.iter().map(|&(entry, units)| locate_stored_bytes(&index, entry, units));
+    let lengths = run_loads(loads.collect()).await?.into_iter().map(|(range, _)| range.end.saturating_sub(range.start));
+    Ok(lengths.fold(total_bytes, u64::saturating_sub))
+}
+
+/// Returns the stored addresses of the logical `units` of `stream`, and whether they are its last.
+async fn locate_stored_bytes(
+    index: &CheckpointIndex,
+    stream: &StreamEntry,
+    units: &Range<u64>,
+) -> Result<(Range<u64>, bool)> {
     let location = &stream.location;
     let is_at_end = units.end.saturating_mul(Stream::UNIT_BYTES.get_value() as u64) >= location.length;
     let bounds = [units.start, units.end];
     let addresses = index.tables.open_table(stream).locate_units(&bounds[..2 - usize::from(is_at_end)]).await?;
     let end = addresses.get(1).copied().unwrap_or(location.get_stored_length());
-    Ok(location.get_unit_lengths().find_enclosed_units(addresses[0]..end, is_at_end))
+    Ok((addresses[0]..end, is_at_end))
 }
 
 /// Returns whether a commit should search `streams`. It does only if one process can hold all their pieces.

@@ -16,7 +16,7 @@ const ACCEPTING_AKEY: &[u8] = b"accepting";
 const CLOSE_AKEY_PREFIX: &[u8] = b"close/";
 
 pub(crate) struct WriterTable {
-    object: Object,
+    pub(super) object: Object,
     /// One in each group.
     dkeys: Vec<Bytes>,
 }
@@ -65,7 +65,7 @@ impl StateWriter {
         self.record_closing_stream(stream, &close);
         loop {
             close.cold_start_branch = self.get_cold_start_branch();
-            self.commit_close(stream, close).await?;
+            self.store_outcome(stream, &WriterState::Closed(close)).await?;
             if !self.is_outdated(&close) {
                 return Ok(());
             }
@@ -93,11 +93,10 @@ impl StateWriter {
         self.object.get_container().get_pool().get_session().get_cold_start_branch()
     }
 
-    /// Stores `close` beside the record of `stream`. While that record exists, a commit may be waiting for the close, which
-    /// therefore passes the commit's fence.
-    async fn commit_close(&self, stream: &Stream, close: CloseRecord) -> Result<()> {
-        let state = WriterState::Closed(close);
-        let refusal = match self.store_state(stream, &state).await {
+    /// Stores a close or a failure beside the record of `stream`. While that record exists, a commit may be waiting for
+    /// `state`, which therefore passes the commit's fence.
+    pub(super) async fn store_outcome(&self, stream: &Stream, state: &WriterState) -> Result<()> {
+        let refusal = match self.store_state(stream, state).await {
             Err(error @ Error::Fenced { .. }) => error,
             result => return result,
         };
@@ -108,7 +107,7 @@ impl StateWriter {
         };
         let mut batch = object.get_container().begin_batch();
         batch.require_value(&object, &dkey, &record_akey, Some(record.epoch))?;
-        batch.put_value(&object, &dkey, &build_state_key(stream, &state).1, encode_record(&state))?;
+        batch.put_value(&object, &dkey, &build_state_key(stream, state).1, encode_record(state))?;
         match batch.commit().await {
             Err(Error::ConditionFailed(_)) => Err(refusal),
             result => result.map(drop),

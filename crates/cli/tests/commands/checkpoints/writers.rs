@@ -1,6 +1,49 @@
 //! Which writers a commit requires, and which it refuses as late.
 
+use futures::FutureExt;
+
 use super::*;
+
+/// Starts a job whose commits wait 5 s for a close.
+async fn start_job_with_short_timeout(cluster: &TemporaryCluster) -> Run {
+    let options =
+        epochstore_client::SessionOptions { timeout: std::time::Duration::from_secs(5), ..Default::default() };
+    let pool_file = epochstore_client::PoolFile::load(&cluster.get_pool_path()).unwrap();
+    Run::new(Pool::connect_with(pool_file, options).await.unwrap().open_container("storm").await.unwrap())
+}
+
+#[tokio::test]
+async fn call_that_is_cancelled_during_its_lookup_fails_the_commit() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let definition = VariableDefinition { is_incremental: true, ..VariableDefinition::new(DataType::UInt8, &[4]) };
+    for call_index in 0..3 {
+        let checkpoint = begin_with_writers(&run, 1, 1).await;
+        let rank = attach_rank(&cluster, &checkpoint).await;
+        let result = match call_index {
+            0 => rank.open_variable("row").now_or_never(),
+            1 => rank.attach_variable("row", definition.clone()).now_or_never(),
+            _ => rank.define_variable("row", definition.clone()).now_or_never(),
+        };
+        assert!(result.is_none());
+        assert_error(rank.close().await, "was interrupted");
+        assert_error(checkpoint.commit().await, "was interrupted");
+    }
+}
+
+#[tokio::test]
+async fn failure_of_a_flushed_rank_ends_the_wait_for_its_close() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let checkpoint = begin_with_writers(&run, 1, 2).await;
+    let rank = attach_rank(&cluster, &checkpoint).await;
+    rank.flush().await.unwrap();
+    checkpoint.start_commit().await.unwrap();
+    // This returns after the commit has raised the fence.
+    run.begin_checkpoint(2, Latest).await.unwrap();
+    rank.report_failure("the solver diverged").await.unwrap();
+    assert_error(checkpoint.commit().await, "the solver diverged");
+}
 
 #[tokio::test]
 async fn commit_requires_the_writer_count_and_counts_each_handle_once() {
@@ -34,7 +77,7 @@ async fn commit_requires_the_writer_count_and_counts_each_handle_once() {
 #[tokio::test]
 async fn commit_waits_for_a_flushed_rank_to_close() {
     let cluster = start_cluster(5);
-    let run = start_job(&cluster).await;
+    let run = start_job_with_short_timeout(&cluster).await;
     let checkpoint = begin_with_writers(&run, 1, 2).await;
     let rank = attach_rank(&cluster, &checkpoint).await;
     for index in 0..2 {
@@ -92,7 +135,7 @@ async fn rollback_does_not_reopen_a_committed_overlapping_attempt() {
 #[tokio::test]
 async fn rank_that_has_written_every_element_must_close_after_its_last_flush() {
     let cluster = start_cluster(5);
-    let run = start_job(&cluster).await;
+    let run = start_job_with_short_timeout(&cluster).await;
     let mut attempts = Vec::new();
     for (step, (writer_count, has_earlier_close)) in (1..).zip([(0, false), (2, false), (2, true)]) {
         let checkpoint = match writer_count {

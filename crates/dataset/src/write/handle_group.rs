@@ -1,0 +1,65 @@
+//! The handles of one attempt that together are one writer, as those of a Python process are.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use epochstore_client::{Error, Result};
+use parking_lot::Mutex;
+
+use super::Output;
+
+/// What the handles of one writer share, for a binding. Each other handle has a group of its own.
+#[doc(hidden)]
+#[derive(Default)]
+pub struct HandleGroup {
+    outputs: Mutex<Vec<Weak<Output>>>,
+    failure: OnceLock<Error>,
+    /// Whether a close outside all blocks has counted the writer as finished.
+    pub(super) has_counted_close: AtomicBool,
+    /// Whether the pool has the writer's [`WriterState::Reopened`](crate::format::WriterState::Reopened).
+    pub(super) has_reopened: AtomicBool,
+    /// The count of the handles that have closed the others for a shared commit.
+    pub(super) closing_handle_count: AtomicUsize,
+}
+
+impl HandleGroup {
+    /// Makes every later flush of these handles fail with `error`. A fence refuses each of them by itself.
+    pub fn record_failure(&self, error: &Error) {
+        if !matches!(error, Error::Fenced { .. }) {
+            self.failure.get_or_init(|| error.clone());
+        }
+    }
+
+    pub(super) fn get_failure(&self) -> Option<&Error> {
+        self.failure.get()
+    }
+
+    pub(super) fn add_output(&self, output: &Arc<Output>) {
+        let mut outputs = self.outputs.lock();
+        outputs.retain(|output| output.strong_count() > 0);
+        outputs.push(Arc::downgrade(output));
+    }
+
+    pub(super) fn has_open_block(&self) -> bool {
+        self.list_outputs().iter().any(|output| output.has_open_block())
+    }
+
+    fn list_outputs(&self) -> Vec<Arc<Output>> {
+        self.outputs.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+impl Output {
+    /// Closes the streams of the group's other attached handles, because a shared commit counts the writer only once.
+    pub(crate) async fn close_other_handles(self: &Arc<Self>) -> Result<()> {
+        self.group.closing_handle_count.fetch_add(1, Ordering::SeqCst);
+        for other in self.group.list_outputs() {
+            if !(Arc::ptr_eq(self, &other) || other.is_owner) && (other.has_open_block() || !other.are_streams_closed())
+            {
+                other.wait_for_blocks().await?;
+                other.flush_and_close(None).await?;
+            }
+        }
+        Ok(())
+    }
+}
