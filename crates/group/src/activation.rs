@@ -63,6 +63,8 @@ pub(crate) struct Activation {
     restart_epoch: Option<Epoch>,
     /// The position and last epoch of a collected state that was below `required_epoch`.
     refused_end: Option<(LogPosition, Epoch)>,
+    /// The highest epoch of a snapshot that this attempt has seen. Every group had logged it, even if it is deleted now.
+    logged_epoch: Epoch,
     step: Step,
     retry: Backoff,
 }
@@ -108,6 +110,7 @@ impl Activation {
             has_restarted_sources: false,
             restart_epoch: None,
             refused_end: None,
+            logged_epoch: Epoch::ZERO,
             step: Step::Record,
             retry,
         };
@@ -301,6 +304,7 @@ impl Activation {
         context: &mut Context,
     ) {
         if let Step::Seal(adoption) = &mut self.step {
+            self.logged_epoch = self.logged_epoch.max(snapshot.epoch);
             adoption.newest_snapshot = Some(snapshot.clone());
             self.try_adoption(replicas, context);
         }
@@ -377,7 +381,9 @@ impl Activation {
             }
             Some(mut state) => {
                 if let Some(restart_epoch) = self.restart_epoch.filter(|_| self.has_restarted_sources) {
-                    state.record_restart(restart_epoch, self.is_loss_accepted);
+                    // The deletion of a snapshot that the logs lack accepts the loss too.
+                    let has_lost_writes = state.last_epoch < self.logged_epoch;
+                    state.record_restart(restart_epoch, self.is_loss_accepted || has_lost_writes);
                 }
                 self.begin_install(state, replicas, context);
             }

@@ -39,7 +39,7 @@ pub(crate) struct LogEnd {
 /// The recorded snapshot with the highest epoch. The default, at epoch zero, stands for none.
 #[derive(Clone, Default)]
 pub(crate) struct NewestSnapshot {
-    epoch: Epoch,
+    pub epoch: Epoch,
     description: String,
 }
 

@@ -307,6 +307,45 @@ fn two_old_disks_do_not_replace_a_recorded_snapshot_until_it_is_deleted() {
     }
 }
 
+/// Starts `FIRST` from two old disks that lack a snapshot of all groups. Deletes that before or after the start, and
+/// reads at its epoch, as an open reader does.
+fn assert_deleted_snapshot_is_unreadable(is_deleted_before_start: bool) {
+    let mut cluster = Cluster::start(1);
+    let (replicas, groups) = (cluster.get_replicas(FIRST), cluster.list_groups());
+    cluster.write(&groups, 1);
+    let old_disks = Vec::from_iter(cluster.servers.iter().map(|server| server.disk.clone()));
+    let (container, name, (epoch, _)) = (CONTAINER, "step-2".to_owned(), cluster.write(&groups, 2));
+    cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    let record = PoolRequest::RecordSnapshot { token: 1, container, name: name.clone(), epoch, lifetime: None };
+    cluster.call_pool(&record).unwrap();
+    let delete = PoolRequest::DeleteSnapshot { token: 2, container, name, is_expiring_only: false };
+    if is_deleted_before_start {
+        cluster.call_pool(&delete).unwrap();
+    }
+    for server in &replicas[..2] {
+        cluster.get_server(*server).disk = old_disks[server.0 as usize].clone();
+    }
+    cluster.start_servers(&list_servers_except(&cluster, &replicas[2..]));
+    cluster.mark_down(&replicas[2..]);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.call_pool(&delete).unwrap();
+    assert_eq!(cluster.read(FIRST, LATEST).unwrap().unwrap().1, 1);
+    let result = cluster.read(FIRST, ReadEpoch::Issued(epoch));
+    assert!(matches!(result, Err(Error::EpochReclaimed { .. })), "the read at the lost epoch gives {result:?}");
+}
+
+#[test]
+fn a_snapshot_whose_deletion_accepts_old_disks_becomes_unreadable() {
+    assert_deleted_snapshot_is_unreadable(false);
+}
+
+/// An expected failure: nothing then shows that the disks are old. See `journal/bugs/recovery/deletion-accepts-old-disks.md`.
+#[test]
+#[should_panic(expected = "the read at the lost epoch gives Ok(Some((Epoch(")]
+fn a_snapshot_that_is_deleted_before_old_disks_start_becomes_unreadable() {
+    assert_deleted_snapshot_is_unreadable(true);
+}
+
 #[test]
 fn an_accepted_loss_does_not_serve_a_snapshot_whose_writes_are_lost() {
     let mut cluster = Cluster::start(1);
