@@ -87,7 +87,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return [Variable(self, native) for native in self._get_native().list_variables()]
 
     def protect(self) -> Checkpoint:
-        """Return a handle that keeps this checkpoint from retention by itself."""
+        """Return a handle that keeps this checkpoint from retention by itself, or raise `NoSpaceError`."""
         return Checkpoint(self.pool, self._get_native().protect())
 
     def close(self) -> None:
@@ -159,10 +159,6 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
 
     def _attach_native(self) -> _native.Reader:
         return self.pool._get_native().attach_reader(self._handle)
-
-    def _protect_range(self) -> Checkpoint:
-        """Like `protect`, with one lease that also keeps all older checkpoints from retention."""
-        return Checkpoint(self.pool, self._get_native().protect_range())
 
     def _raise_get_error(self) -> None:
         if self._get_error is not None:

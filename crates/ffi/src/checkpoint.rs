@@ -1,6 +1,7 @@
 //! Checkpoints: beginning, opening, sharing between processes, and ending.
 
 use std::ffi::{CStr, c_int, c_void};
+use std::io::Write;
 use std::mem::MaybeUninit;
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -81,6 +82,9 @@ pub extern "C" fn epochstore_open_checkpoint(
     run_call(|| {
         let (checkpoint, selector) = (reset_output("checkpoint", checkpoint, 0)?, convert_selector(selector)?);
         let reader = get_run(run)?.open(async |run| run.open_checkpoint(selector).await)?;
+        if let Some(warning) = reader.get_lease_warning() {
+            let _ = writeln!(std::io::stderr(), "epochstore: {warning}");
+        }
         *checkpoint = insert_entry(Entry::Reader(Reader::new(reader)));
         Ok(())
     })

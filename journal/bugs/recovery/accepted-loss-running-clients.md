@@ -31,7 +31,7 @@ latest epoch of an idle group can be in another's range until the next snapshot,
 [restore](../../restore.md) discarded, and a snapshot whose proposed epoch is refused starts again.
 
 **Open.** A read at an explicit epoch returns older values from old disks that lack only unreported writes (`old_disks_lack_unreported_write`).
-A reader that has verified its snapshot reads such old disks even after the deletion.
+A reader can read such old disks if its snapshot was [deleted before they started](deletion-accepts-old-disks.md).
 A group cannot tell whether it lost writes, so it also refuses intact epochs (`lossless_recovery_refuses_history`).
 
 **Tests.** `an_accepted_loss_advances_the_restored_version_once`, `an_accepted_loss_makes_only_the_lost_epochs_unreadable`, and the cases

@@ -114,7 +114,14 @@ impl AttemptHistory {
 
 /// Returns whether `error` proves that no attempt under the commit id was or will be applied.
 pub(super) fn is_final_refusal(error: &Error) -> bool {
-    matches!(error, Error::ConditionFailed(_) | Error::Fenced { .. } | Error::StaleHandle { .. } | Error::NotFound(_))
+    matches!(
+        error,
+        Error::ConditionFailed(_)
+            | Error::Fenced { .. }
+            | Error::StaleHandle { .. }
+            | Error::NotFound(_)
+            | Error::EpochReclaimed { .. }
+    )
 }
 
 fn raise_validated_epochs(mut parts: Vec<CommitPart>, minimum: Epoch) -> Vec<CommitPart> {
