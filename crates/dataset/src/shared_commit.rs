@@ -31,6 +31,8 @@ const POLL_DELAY_MIN: Duration = Duration::from_millis(2);
 const POLL_DELAY_MAX: Duration = Duration::from_secs(1);
 /// How long a writer waits for the stored result of an attempt that another process has ended. It names the cause.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Identifies a server's refusal of a discarded history, in an error that quotes the last failure of its retries.
+const HISTORY_REFUSAL_TEXT: &str = "which this client has seen; if the pool was restored";
 
 /// The part of an attached handle in a shared commit.
 pub(crate) struct BackgroundClose {
@@ -72,7 +74,7 @@ impl Ownership {
                 Err(error) => Err(error),
             };
             match result {
-                Err(error) if !can_outage_end(self.run.get_container(), &error) => return Err(error),
+                Err(error) if !can_outage_end(&error) => return Err(error),
                 _ => timer.wait_for_next_poll().await,
             }
         }
@@ -176,7 +178,7 @@ async fn load_result(container: &Container, attempt: AttemptId) -> Result<Option
 /// too stays open, so only this ends the polls.
 pub(crate) fn repeat_result_store(container: Container, attempt: AttemptId, result: Result<CheckpointInfo>) {
     tokio::spawn(async move {
-        while store_result(&container, attempt, &result).await.is_err_and(|error| is_transient(&container, &error)) {
+        while store_result(&container, attempt, &result).await.is_err_and(|error| is_transient(&error)) {
             tokio::time::sleep(POLL_DELAY_MAX).await;
         }
     });
@@ -207,7 +209,7 @@ async fn wait_for_result(
             // A writer beyond the writer count is not part of the checkpoint.
             Ok(Progress::Ended(Ok(info))) if close_result.is_err() => match is_close_stored(&output, attempt).await {
                 Ok(true) => return Ok(info),
-                Err(error) if can_outage_end(run.get_container(), &error) => {}
+                Err(error) if can_outage_end(&error) => {}
                 _ => return close_result.and(Ok(info)),
             },
             Ok(Progress::Ended(result)) => return result,
@@ -228,7 +230,7 @@ async fn wait_for_result(
                     attempt.step
                 )));
             }
-            Err(error) if !can_outage_end(run.get_container(), &error) => return Err(error),
+            Err(error) if !can_outage_end(&error) => return Err(error),
             _ => {}
         }
         timer.wait_for_next_poll().await;
@@ -259,10 +261,11 @@ async fn load_progress(run: &Run, attempt: AttemptId) -> Result<Progress> {
     })
 }
 
-pub(crate) fn is_transient(container: &Container, error: &Error) -> bool {
-    can_outage_end(container, error) || matches!(error, Error::NoSpace(_))
+pub(crate) fn is_transient(error: &Error) -> bool {
+    can_outage_end(error) || matches!(error, Error::NoSpace(_))
 }
 
-fn can_outage_end(_container: &Container, error: &Error) -> bool {
-    is_outage(error)
+/// One server that refuses this client's history may only lag. A refusal at the end of a whole timeout is permanent.
+fn can_outage_end(error: &Error) -> bool {
+    is_outage(error) && !error.to_string().contains(HISTORY_REFUSAL_TEXT)
 }

@@ -7,4 +7,7 @@ The commit compared the count of flush records only for attached handles.
 
 **Fix.** It also compares the owner's count. That needs no request.
 
+**Limit.** Writes that are acknowledged before such a restore, and flushed after it, leave no record to count (`running_copy_drops_unflushed_put`). Failing every
+stream that spans a start of the whole pool would also fail it after a plain restart.
+
 **Test.** `running_copy_commits_attempt_without_puts`.

@@ -11,7 +11,7 @@ use epochstore_client::{Error, Result};
 use tokio::sync::OnceCell;
 
 use super::Output;
-use crate::shared_commit::load_commit_error;
+use crate::shared_commit::{is_transient, load_commit_error};
 
 const REASON_BYTES_MAX: usize = 512;
 const REPORT_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -109,7 +109,7 @@ impl Output {
             Err(_) if self.is_owner || is_finished(self) => return,
             Err(error) => self.report.reason.get().cloned().unwrap_or_else(|| error.to_string()),
         };
-        if should_wait && !self.store_report(&reason).await.is_err_and(|error| self.is_transient(&error)) {
+        if should_wait && !self.store_report(&reason).await.is_err_and(|error| is_transient(&error)) {
             return;
         }
         if !self.report.has_task.swap(true, Ordering::SeqCst) {
@@ -126,12 +126,8 @@ impl Output {
         let result = self.store_failure(truncate_reason(reason)).await;
         let FailureReport { is_denied, is_finished, .. } = &self.report;
         is_denied.fetch_or(matches!(result, Err(Error::PermissionDenied(_))), Ordering::SeqCst);
-        is_finished.fetch_or(!result.as_ref().is_err_and(|error| self.is_transient(error)), Ordering::SeqCst);
+        is_finished.fetch_or(!result.as_ref().is_err_and(is_transient), Ordering::SeqCst);
         result
-    }
-
-    fn is_transient(&self, error: &Error) -> bool {
-        crate::shared_commit::is_transient(self.object.get_container(), error)
     }
 }
 
