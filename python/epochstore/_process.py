@@ -200,7 +200,7 @@ os.register_at_fork(after_in_child=_reset_process_state)
 
 
 def is_refused_argument(error: BaseException) -> bool:
-    """Return whether a call that raised `error` was wrong, and has changed nothing. NumPy raises the built-in classes."""
+    """Return whether a call that raised `error` was wrong, and changed nothing. NumPy raises built-in classes."""
     return isinstance(error, (ValueError, TypeError, IndexError, OverflowError, NotFoundError))
 
 

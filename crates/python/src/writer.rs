@@ -53,7 +53,7 @@ pub(crate) struct NativeHandleGroup(pub(crate) ProcessLocal<Arc<HandleGroup>>);
 impl NativeHandleGroup {
     #[new]
     fn new() -> Self {
-        Self(Arc::<HandleGroup>::default().into())
+        Self(Arc::new(HandleGroup::with_final_close()).into())
     }
 
     fn record_failure(&self, message: String) {

@@ -14,6 +14,8 @@ use super::Output;
 pub struct HandleGroup {
     outputs: Mutex<Vec<Weak<Output>>>,
     failure: OnceLock<Error>,
+    /// Whether a write after a close that has counted the writer fails a commit with a writer count.
+    pub(super) is_close_final: bool,
     /// Whether a close outside all blocks has counted the writer as finished.
     pub(super) has_counted_close: AtomicBool,
     /// Whether the pool has the writer's [`WriterState::Reopened`](crate::format::WriterState::Reopened).
@@ -23,6 +25,11 @@ pub struct HandleGroup {
 }
 
 impl HandleGroup {
+    /// Returns the group of a process whose closes are implicit, so that its program cannot mark the last one as permanent.
+    pub fn with_final_close() -> Self {
+        Self { is_close_final: true, ..Self::default() }
+    }
+
     /// Makes every later flush of these handles fail with `error`. A fence refuses each of them by itself.
     pub fn record_failure(&self, error: &Error) {
         if !matches!(error, Error::Fenced { .. }) {

@@ -226,7 +226,7 @@ impl Output {
         if let Some(writer_id) = writer_id.filter(|_| self.has_writer_count) {
             self.pending_close.lock().set_writer_id(writer_id, self.is_closed.load(Ordering::SeqCst));
         }
-        if self.pending_close.lock().has_writer_id() && !self.group.has_open_block() {
+        if self.group.is_close_final && self.pending_close.lock().has_writer_id() && !self.group.has_open_block() {
             self.group.has_counted_close.store(true, Ordering::SeqCst);
         }
         let Err(error) = self.run_flush(slot, !self.is_owner && !self.has_open_block()).await else { return Ok(()) };
