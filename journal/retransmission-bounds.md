@@ -14,7 +14,7 @@ A model's analysis of that job found it, and `bounded_backoff_floods_link` shows
 | no upper bound (3 runs) | 37 to 40 | 18 | After a partition, a connection sleeps for up to its duration. On a lossy link some stay [silent beyond any timeout](congestion-budgets.md). |
 | no bound, and the probing connects of older kernels | not built | | Under a queue they succeed, and replace connections that advance. |
 | a bound per connection, from its own round trip | not built | | A connection's first late acknowledgment arrives after the copies were sent. |
-| **a bound per server or session** (1 run) | 43 | 23 | |
+| **a bound per server or session** (2 runs) | 42 to 43 | 23 to 24 | |
 
 ## Design
 
