@@ -116,6 +116,7 @@ fn fill_server(directory: PathBuf, placement: &Placement, indexes: &BTreeMap<Gro
         pool: placement.get_map().parameters.pool,
         server_address: None,
         capacity_bytes: None,
+        is_conversion_allowed: true,
     })?;
     for replica in replicas {
         let image = DecodedReplica::new(&replica).replace_index(indexes[&replica.key.group].clone())?;

@@ -104,6 +104,7 @@ impl Devices {
         config: &ServerConfig,
         key: &PoolFile,
         failed: &[DeviceStatus],
+        is_conversion_allowed: bool,
         create_node_options: impl Fn(&Device) -> PoolNodeOptions,
     ) -> Result<RecoveredDevices, Failure> {
         let is_usable = |directory: &&PathBuf| !contains_directory(failed, directory);
@@ -112,6 +113,7 @@ impl Devices {
             pool: key.credential.claims.pool,
             server_address: Some(config.get_advertised_address()),
             capacity_bytes: config.capacity,
+            is_conversion_allowed,
         };
         let options = config.iter_directories().filter(is_usable).map(create_options).collect();
         let (mut active, mut draining, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
@@ -124,7 +126,9 @@ impl Devices {
                     list.push(Device { directory, target });
                     replicas.push(recovered);
                 }
-                Err(error) if is_refusal(&error) => return Err(error.into()),
+                Err(error) if is_refusal(&error) || matches!(error, Error::VersionMismatch(_)) => {
+                    return Err(error.into());
+                }
                 Err(error) => {
                     failed.push(log_failure(&directory, &error));
                     first_error.get_or_insert(error);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochstore_group::DecodedReplica;
 use epochstore_pool::{PoolNode, PoolNodeOptions, probe_directory};
 use epochstore_protocol::timeouts::DEVICE_FAILURE_TIMEOUT;
-use epochstore_protocol::{DeviceStatus, Error, Result, Role};
+use epochstore_protocol::{DISK_FORMAT_VERSION, DeviceStatus, Error, Result, Role};
 use epochstore_storage::Target;
 use epochstore_transport::{PoolFile, bind_listener, serve};
 use tokio::runtime::Builder;
@@ -46,10 +46,22 @@ pub(crate) fn run_server(config: ServerConfig) -> Result<()> {
     find_common_lineage(
         formats.iter().filter_map(|(path, format)| Some((&**path, format.owner.as_ref()?.pool_lineage))),
     )?;
-    wait_for_upgrade(&config, &key, formats)?;
+    let mut is_conversion_allowed = wait_for_upgrade(&config, &key, formats)?;
     let mut failed = Vec::new();
     loop {
-        let Err(Failure { error, directory }) = run_without_devices(&config, &key, &failed) else { return Ok(()) };
+        let Err(Failure { error, directory }) = run_without_devices(&config, &key, &failed, is_conversion_allowed)
+        else {
+            return Ok(());
+        };
+        if !is_conversion_allowed && matches!(error, Error::VersionMismatch(_)) {
+            // The first read of that superblock has failed or timed out. Recovery may have formatted empty directories.
+            let formats = read_formats(&config, key.credential.claims.pool);
+            let earlier_formats = formats.filter(|(_, format)| format.version != DISK_FORMAT_VERSION);
+            is_conversion_allowed = wait_for_upgrade(&config, &key, earlier_formats.collect())?;
+            if is_conversion_allowed {
+                continue;
+            }
+        }
         let Some(directory) = directory else { return Err(error) };
         failed.push(log_failure(&directory, &error));
         if config.directories.iter().all(|directory| contains_directory(&failed, directory)) {
@@ -59,11 +71,16 @@ pub(crate) fn run_server(config: ServerConfig) -> Result<()> {
 }
 
 /// A failure names a device only if it has prevented the start. All devices are then closed again.
-fn run_without_devices(config: &ServerConfig, key: &PoolFile, failed: &[DeviceStatus]) -> Result<(), Failure> {
+fn run_without_devices(
+    config: &ServerConfig,
+    key: &PoolFile,
+    failed: &[DeviceStatus],
+    is_conversion_allowed: bool,
+) -> Result<(), Failure> {
     let create_options = |device: &Device| create_node_options(config, key, device, Vec::new());
     let mut salvage = Salvage::new(config, key);
     let recovered = loop {
-        match Devices::open(config, key, failed, create_options) {
+        match Devices::open(config, key, failed, is_conversion_allowed, create_options) {
             Err(failure) if salvage.replace_unreadable_file(&failure.error) => {}
             result => break result?,
         }

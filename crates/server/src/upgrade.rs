@@ -13,34 +13,35 @@ use epochstore_transport::PoolFile;
 use crate::ServerConfig;
 
 /// A device counts as hung if it has not returned its superblock after this long. While no device has returned one, a wrong
-/// verdict would convert a slow one too early, so the timeout is longer than that of recovery.
+/// verdict would format empty directories too early, so the timeout is longer than that of recovery.
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Blocks until the server may open its directories, which converts them. It writes nothing.
+/// Blocks until the server may open its directories, and returns whether that may convert them. It may not if `formats`
+/// is empty, because a directory whose superblock was unreadable can have an earlier format. It writes nothing.
 pub(crate) fn wait_for_upgrade(
     config: &ServerConfig,
     key: &PoolFile,
     formats: Vec<(PathBuf, DirectoryFormat)>,
-) -> Result<()> {
+) -> Result<bool> {
     let (mut earlier_directories, mut has_data) = (Vec::new(), false);
     for (directory, format) in formats {
         if format.version == DISK_FORMAT_VERSION {
             // An earlier start has passed this wait.
-            return Ok(());
+            return Ok(true);
         }
         has_data |= format.has_data;
         earlier_directories.push(config.create_node_options(key, &directory, format.directory_id));
     }
     if earlier_directories.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(|error| Error::Io(format!("cannot start a runtime: {error}")))?;
     runtime.block_on(wait_for_pool_upgrade(&earlier_directories, has_data))?;
     runtime.shutdown_background();
     tracing::info!(version = DISK_FORMAT_VERSION, "converting the directories to the current disk format");
-    Ok(())
+    Ok(true)
 }
 
 /// Yields the directories that have an intact superblock. Each has a thread, so a hung device cannot prevent the start.

@@ -40,7 +40,13 @@ struct Arguments {
 }
 
 fn get_options(directory: &Path) -> TargetOptions {
-    TargetOptions { directory: directory.into(), pool: PoolId(1), server_address: None, capacity_bytes: None }
+    TargetOptions {
+        directory: directory.into(),
+        pool: PoolId(1),
+        server_address: None,
+        capacity_bytes: None,
+        is_conversion_allowed: true,
+    }
 }
 
 fn measure_resident_bytes() -> Result<u64> {

@@ -180,7 +180,13 @@ fn run_child(arguments: &Arguments, directory: PathBuf) -> Result<()> {
     let mut targets = Vec::new();
     for target_index in 0..target_count {
         let directory = directory.join(target_index.to_string());
-        let options = TargetOptions { directory, pool: PoolId(1), server_address: None, capacity_bytes: None };
+        let options = TargetOptions {
+            directory,
+            pool: PoolId(1),
+            server_address: None,
+            capacity_bytes: None,
+            is_conversion_allowed: true,
+        };
         targets.push(Target::open_with_tuning(options, tuning)?.0);
     }
 

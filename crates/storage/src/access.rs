@@ -98,6 +98,6 @@ impl Target {
         {
             return Err(error);
         }
-        read_superblock(&self.shared.disk).map(drop)
+        read_superblock(&self.shared.disk, true).map(drop)
     }
 }

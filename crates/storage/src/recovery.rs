@@ -179,7 +179,7 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
     let listing = disk.list_files()?;
     let files: Vec<_> = listing.segments.iter().map(|&(slot, bytes)| (SegmentPin::new(slot), bytes)).collect();
     let headers = read_headers(reader, &files).await.into_iter().collect::<Result<Vec<_>>>()?;
-    let stored_superblock = read_superblock(disk)?;
+    let stored_superblock = read_superblock(disk, options.is_conversion_allowed)?;
     let owner_records = Vec::from_iter(stored_superblock.clone().into_iter().chain(read_owner_file(disk)?));
     // Another target's superblock among segments that disagree with it is a misplaced file, not a misplaced directory.
     let stored_superblock = stored_superblock

@@ -36,6 +36,7 @@ impl Fixture {
             pool: PoolId(7),
             server_address: None,
             capacity_bytes: None,
+            is_conversion_allowed: true,
         };
         let tuning = Tuning {
             segment_bytes_max: 2 * MIB as u32,
