@@ -62,3 +62,4 @@ leader's count of compared stripes, and the timeout restarts whenever that chang
 ## Limits
 
 The answer is what the pool knows. Corruption that nothing has read, and a failure after the check, are not in it.
+[Retention](bugs/checkpoints/retention-counts-unreadable.md) uses the same answer.

@@ -245,8 +245,18 @@ def test_restart_inherits_no_array_that_the_manifest_lacks(run: epochstore.Run) 
     assert run.open_checkpoint(2)["total"][:].tolist() == [0, 0, 2, 0, 0, 0]
 
 
+@pytest.mark.parametrize("name", ["incremental/notes", "attempt/0123456789abcdef/notes"])
+def test_first_beginning_keeps_an_array_with_a_reserved_name(run: epochstore.Run, name: str) -> None:
+    run.open_array("attempt/notes", create=True)
+    run.open_array(name, create=True).write(0, b"the container is not a run yet")
+    with pytest.raises(epochstore.AlreadyExistsError, match=name):
+        run.begin_checkpoint(1)
+    assert bytes(run.open_array(name).read()) == b"the container is not a run yet"
+    run.delete_array(name)
+    write_element(run, 1)
+
+
 def test_only_an_attempt_changes_an_incremental_array(run: epochstore.Run) -> None:
-    run.open_array("incremental/notes", create=True).write(0, b"the container is not a run yet")
     with run.begin_checkpoint(1) as checkpoint:
         checkpoint.define("flags", 4, "u1", incremental=True)[:] = 1
     array = run.open_array("incremental/flags")

@@ -1,6 +1,6 @@
 //! Whether the pool knows that a checkpoint has lost data.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_client::{Container, Error, ObjectId, ReadPosition, Result, RetryTimer, Snapshot};
 use epochstore_protocol::{CheckpointId, MapVersion};
@@ -31,6 +31,29 @@ async fn list_objects(container: &Container, attempt: AttemptId, snapshot: &Snap
         objects.extend(arrays.iter().map(|array| array.get_object()));
     }
     Ok(objects)
+}
+
+/// Returns those of `checkpoints` that the pool knows to be unreadable now. It reads no data.
+pub(crate) async fn find_unreadable_checkpoints(
+    container: &Container,
+    checkpoints: BTreeMap<AttemptId, Snapshot>,
+) -> Result<BTreeSet<AttemptId>> {
+    let mut checkpoints = Vec::from_iter(checkpoints);
+    checkpoints.sort_by_key(|(_, snapshot)| snapshot.epoch);
+    let epochs = Vec::from_iter(checkpoints.iter().map(|(_, snapshot)| snapshot.epoch));
+    let mut unreadable = BTreeSet::new();
+    for ((attempt, snapshot), objects) in checkpoints.iter().zip(container.find_unreadable_objects(&epochs).await?) {
+        if objects.is_empty() {
+            continue;
+        }
+        match list_objects(container, *attempt, snapshot).await {
+            Ok(own_objects) if own_objects.is_disjoint(&objects) => {}
+            // The latter means that it was deleted meanwhile.
+            Ok(_) | Err(Error::EpochReclaimed { .. }) => _ = unreadable.insert(*attempt),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(unreadable)
 }
 
 /// Fails if a part of the attempt in `candidate` stays unreadable for the session's timeout. Servers that return sooner, as

@@ -5,7 +5,7 @@
 //! epochs are of one dkey.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::num::NonZeroU32;
 
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
@@ -16,6 +16,7 @@ use crate::incremental::discard_arrays;
 use crate::incremental::history::list_owned_arrays;
 use crate::names::AttemptId;
 use crate::read::remove_deferred_index;
+use crate::readability::find_unreadable_checkpoints;
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::run::{index_checkpoints, is_pin};
 use crate::{CheckpointReader, CheckpointSelector, Run};
@@ -29,7 +30,7 @@ impl Run {
         let object = open_run_object(self.get_container());
         let epoch = object.put(SETTINGS_DKEY, KEEP_COUNT_AKEY, encode_record(&keep_count)).await?;
         self.get_container().raise_retention_fence(epoch).await.map_err(Error::mark_possibly_applied)?;
-        self.apply_retention(epoch, &[]).await.map_err(Error::mark_possibly_applied)
+        self.apply_verified_retention(epoch, &[]).await.map_err(Error::mark_possibly_applied)
     }
 
     /// Returns the setting of [`Self::set_retention`].
@@ -86,16 +87,44 @@ impl Run {
     }
 
     /// Deletes the superseded checkpoints that are not among `exempt_checkpoints`. `caller_epoch` is that of the caller's
-    /// last beginning or setting, which precedes the call.
+    /// last beginning or setting, which precedes the call. The caller has just verified that its own checkpoint is readable.
     pub(crate) async fn apply_retention(&self, caller_epoch: Epoch, exempt_checkpoints: &[AttemptId]) -> Result<()> {
+        self.delete_superseded(caller_epoch, exempt_checkpoints, false).await
+    }
+
+    /// Like [`Self::apply_retention`] at any other time. Checkpoints that the pool knows to be unreadable supersede none.
+    pub(crate) async fn apply_verified_retention(
+        &self,
+        caller_epoch: Epoch,
+        exempt_checkpoints: &[AttemptId],
+    ) -> Result<()> {
+        self.delete_superseded(caller_epoch, exempt_checkpoints, true).await
+    }
+
+    async fn delete_superseded(
+        &self,
+        caller_epoch: Epoch,
+        exempt_checkpoints: &[AttemptId],
+        needs_verification: bool,
+    ) -> Result<()> {
         let Some((keep_count, setting_epoch)) = self.load_setting().await? else { return Ok(()) };
         let snapshots = self.get_container().list_snapshots().await?;
         let (leases, decision_epoch) = (LeasedEpochs::from_snapshots(&snapshots), caller_epoch.max(setting_epoch));
-        for (attempt, epoch) in list_superseded(&snapshots, keep_count) {
-            if !leases.contains_epoch(epoch) && !exempt_checkpoints.contains(&attempt) {
-                let deletion = CheckpointChange::ApplyRetention { keep_count: keep_count.get(), decision_epoch };
-                self.remove_checkpoint(attempt, deletion).await?;
-            }
+        let list_deletions = |unreadable: &BTreeSet<AttemptId>| {
+            let mut superseded = list_superseded(&snapshots, keep_count, unreadable);
+            superseded
+                .retain(|(attempt, epoch)| !leases.contains_epoch(*epoch) && !exempt_checkpoints.contains(attempt));
+            superseded
+        };
+        let mut deletions = list_deletions(&BTreeSet::new());
+        if let Some((oldest, _)) = deletions.last().filter(|_| needs_verification) {
+            let mut successors = index_checkpoints(&snapshots);
+            successors.retain(|attempt, _| attempt > oldest);
+            deletions = list_deletions(&Box::pin(find_unreadable_checkpoints(self.get_container(), successors)).await?);
+        }
+        for (attempt, _) in deletions {
+            let deletion = CheckpointChange::ApplyRetention { keep_count: keep_count.get(), decision_epoch };
+            self.remove_checkpoint(attempt, deletion).await?;
         }
         Ok(())
     }
@@ -107,14 +136,15 @@ impl Run {
         (snapshots, keep_count): (&[Snapshot], NonZeroU32),
         required_checkpoints: &[AttemptId],
     ) -> Result<()> {
-        let (superseded, leases) = (list_superseded(snapshots, keep_count), LeasedEpochs::from_snapshots(snapshots));
+        let (superseded, leases) =
+            (list_superseded(snapshots, keep_count, &BTreeSet::new()), LeasedEpochs::from_snapshots(snapshots));
         let has_required = superseded.iter().any(|(checkpoint, _)| required_checkpoints.contains(checkpoint));
         if has_required {
             self.get_container().raise_retention_fence(Epoch(attempt.serial)).await?;
         }
         // A reader or a kill may have kept the last commit from deleting a checkpoint whose space this attempt needs.
         if has_required || superseded.iter().any(|(_, epoch)| !leases.contains_epoch(*epoch)) {
-            self.apply_retention(Epoch(attempt.serial), required_checkpoints).await?;
+            self.apply_verified_retention(Epoch(attempt.serial), required_checkpoints).await?;
         }
         Ok(())
     }
@@ -134,15 +164,24 @@ impl Run {
     }
 }
 
-/// Returns the checkpoints that retention deletes once they have no reader, with their epochs. Only complete checkpoints
-/// supersede others.
-fn list_superseded(snapshots: &[Snapshot], keep_count: NonZeroU32) -> Vec<(AttemptId, Epoch)> {
+/// Returns the checkpoints that retention deletes once they have no reader, with their epochs, newest first. Only
+/// complete checkpoints that are not `unreadable` supersede others.
+fn list_superseded(
+    snapshots: &[Snapshot],
+    keep_count: NonZeroU32,
+    unreadable: &BTreeSet<AttemptId>,
+) -> Vec<(AttemptId, Epoch)> {
     // The highest `keep_count` steps of the newer checkpoints.
     let (mut highest_steps, mut superseded) = (BinaryHeap::new(), Vec::new());
     for (attempt, snapshot) in index_checkpoints(snapshots).into_iter().rev() {
-        highest_steps.push(Reverse(attempt.step));
-        let is_superseded =
-            highest_steps.len() > keep_count.get() as usize && highest_steps.pop() == Some(Reverse(attempt.step));
+        let is_superseded = highest_steps.len() == keep_count.get() as usize
+            && highest_steps.peek().is_some_and(|&Reverse(lowest_step)| lowest_step >= attempt.step);
+        if !unreadable.contains(&attempt) {
+            highest_steps.push(Reverse(attempt.step));
+        }
+        if highest_steps.len() > keep_count.get() as usize {
+            highest_steps.pop();
+        }
         if is_superseded && !is_pin(&snapshot) {
             superseded.push((attempt, snapshot.epoch));
         }

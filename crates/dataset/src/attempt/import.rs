@@ -20,7 +20,7 @@ use epochstore_protocol::{CatalogVersion, MapVersion, RunMarker, SnapshotKind};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::job_identity::{JobIdentity, load_last_begin, verify_no_running_job};
+use super::job_identity::{JobIdentity, load_last_begin, verify_no_ordinary_arrays, verify_no_running_job};
 use crate::attempt_record::{
     ArrayRemoval, AttemptRecord, AttemptStatus, INTACT_AKEY, load_attempt_records, load_begin_time, load_status,
     remove_attempt,
@@ -103,6 +103,7 @@ impl ImportAttempt {
     pub(crate) async fn join(container: &Container, request: ImportRequest) -> Result<Self> {
         let (run, object) = (Run::new_on_static_runtime(container.clone()), open_run_object(container));
         let identity = JobIdentity::new_import(*request.archive.0.first_chunk().expect("an id has 16 bytes"));
+        Box::pin(verify_no_ordinary_arrays(&object)).await?;
         for _ in 0..JOIN_RETRY_COUNT_MAX {
             let last_begin = load_last_begin(&object).await?;
             // In this order, `last_begin` is not that of a rollback in the finished container.
@@ -359,7 +360,7 @@ impl ImportAttempt {
         remove_candidate().await?;
         // A restore stores the setting after its last import, and keeps all of its checkpoints.
         if self.request.guard.is_none() {
-            self.run.apply_retention(Epoch(attempt.serial), &[]).await?;
+            self.run.apply_verified_retention(Epoch(attempt.serial), &[]).await?;
         }
         let finished = encode_record(&ImportRecord { is_finished: true, ..record.value });
         match object.put_if(IMPORTS_DKEY, akey, Some(record.epoch), finished).await {

@@ -7,8 +7,8 @@ use epochstore_protocol::draw_random_id;
 use crate::Run;
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::lifecycle::Lifecycle;
-use crate::names::AttemptId;
-use crate::record::open_run_object;
+use crate::names::{ATTEMPT_PREFIX, AttemptId, INCREMENTAL_PREFIX, is_run_array};
+use crate::record::{list_array_names, open_run_object};
 use crate::run::index_checkpoints;
 
 /// Follows the id in the stored identity of an import.
@@ -57,6 +57,9 @@ impl Run {
     pub(super) async fn draw_serial(&self, kind: JobKind) -> Result<(JobIdentity, u64)> {
         let (object, dkey) = (open_run_object(self.get_container()), SETTINGS_DKEY);
         let last_begin = self.get_lifecycle().read_state(Lifecycle::get_last_begin);
+        if last_begin.is_none() {
+            Box::pin(verify_no_ordinary_arrays(&object)).await?;
+        }
         let mut identity = match last_begin {
             Some((identity, _)) => identity,
             None => JobIdentity { random_id: draw_random_id()?.to_le_bytes(), is_import: true },
@@ -107,6 +110,27 @@ impl Run {
             }
             last_begin => Ok(last_begin.map(|(_, epoch)| epoch)),
         }
+    }
+}
+
+/// Fails if the container has had no beginning, and has an array with a name that a run reserves. Attempts delete such
+/// arrays, and backups of a run omit them.
+pub(super) async fn verify_no_ordinary_arrays(object: &Object) -> Result<()> {
+    if load_last_begin(object).await?.is_some() {
+        return Ok(());
+    }
+    let container = object.get_container();
+    let list_names = |prefix| list_array_names(container, prefix, &ReadPosition::Latest);
+    let (incremental_names, attempt_names) =
+        tokio::try_join!(list_names(INCREMENTAL_PREFIX), list_names(ATTEMPT_PREFIX))?;
+    match incremental_names.iter().chain(&attempt_names).find(|name| is_run_array(name.as_bytes())) {
+        // Otherwise a concurrent job has created it.
+        Some(name) if load_last_begin(object).await?.is_none() => Err(Error::AlreadyExists(format!(
+            "container {:?} has the array {name:?}, whose name a run reserves for its checkpoints; use another container, \
+             or move the array to another name",
+            container.get_name()
+        ))),
+        _ => Ok(()),
     }
 }
 
