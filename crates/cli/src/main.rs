@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use epochstore_bench::{BenchArguments, run_bench};
-use epochstore_protocol::get_version_text;
+use epochstore_protocol::{get_version_text, redact_secrets};
 use epochstore_server::{ServerArguments, run_server_command};
 
 use crate::commands::{
@@ -86,16 +86,27 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { context, command } = Arguments::parse();
+    let Arguments { context, command } = Arguments::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
     epochstore_transport::raise_open_file_limit();
     match run_command(&context, command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => BROKEN_PIPE_EXIT_CODE.into(),
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", redact_secrets(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }
+}
+
+/// A usage error quotes the argument, which may be the text of a pool file.
+fn exit_with_usage(error: &clap::Error) -> ! {
+    let message = error.to_string();
+    let redacted = redact_secrets(&message);
+    if error.use_stderr() && redacted != message {
+        eprint!("{redacted}");
+        std::process::exit(error.exit_code());
+    }
+    error.exit()
 }
 
 fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {

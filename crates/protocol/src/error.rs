@@ -151,3 +151,14 @@ impl Error {
 pub fn describe_io_error(action: &str, path: &Path, error: impl Display) -> Error {
     Error::Io(format!("cannot {action} {}: {error}", path.display()))
 }
+
+/// Replaces each run of hexadecimal digits in `message` that is longer than a pool id, as a credential's secret is.
+pub fn redact_secrets(message: &str) -> String {
+    const DIGIT_COUNT_MAX: usize = 32;
+    let is_separator = |character: char| !character.is_ascii_hexdigit();
+    let redact_part = |part| match str::trim_end_matches(part, is_separator).len() {
+        ..=DIGIT_COUNT_MAX => ["", part],
+        digit_count => ["<redacted>", &part[digit_count..]],
+    };
+    message.split_inclusive(is_separator).flat_map(redact_part).collect()
+}

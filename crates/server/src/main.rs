@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use epochstore_protocol::get_version_text;
+use epochstore_protocol::{get_version_text, redact_secrets};
 use epochstore_server::{ServerArguments, run_server_command};
 
 /// Run one epochstore server in the foreground.
@@ -18,7 +18,7 @@ fn main() -> ExitCode {
     match run_server_command(Arguments::parse().server) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error}");
+            eprintln!("error: {}", redact_secrets(&error.to_string()));
             ExitCode::FAILURE
         }
     }

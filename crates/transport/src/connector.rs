@@ -558,7 +558,14 @@ impl ConnectionTask {
                 self.record_answer(self.connection.requests.lock().outstanding.get_send_time(frame.request_id));
                 return self.connection.handle_grant(frame.request_id, decode(frame.message)?, stream);
             }
-            FrameKind::Refusal => return Err(decode(frame.message)?),
+            FrameKind::Refusal => {
+                let error = decode(frame.message)?;
+                // The server is authenticated, and sends this before it reads any request.
+                if let Error::PermissionDenied(reason) = &error {
+                    self.connection.fail_requests(Failure::Refused(reason.clone()));
+                }
+                return Err(error);
+            }
             kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),
         };
         let mut requests = self.connection.requests.lock();

@@ -7,13 +7,17 @@ use std::path::Path;
 
 use ed25519_dalek::VerifyingKey;
 use encoding_rs_io::DecodeReaderBytes;
-use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, describe_io_error};
+use epochstore_protocol::{
+    Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, describe_io_error, redact_secrets,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Credential, SECRET_BYTES, Secret};
 
 /// Longer files are refused. This holds the addresses of the largest pool.
 const POOL_FILE_BYTES_MAX: u64 = 4 << 20;
+/// Errors omit a longer path that does not exist. The text of every pool file exceeds it, also in Base64.
+const QUOTED_PATH_BYTES_MAX: usize = 200;
 const POOL_FILE_COMMENT: &str = "# epochstore pool file. It contains a secret: keep its mode at 0600.\n";
 
 /// Everything that a process needs to connect to a pool.
@@ -89,15 +93,16 @@ impl PoolFile {
         File::open(path)
             .and_then(|file| DecodeReaderBytes::new(file).take(POOL_FILE_BYTES_MAX + 1).read_to_string(&mut text))
             .map_err(|error| match error.kind() {
-                io::ErrorKind::NotFound => Error::NotFound(format!("pool file {}", path.display())),
-                _ => describe_io_error("read pool file", path, error),
+                io::ErrorKind::NotFound => Error::NotFound(format!("pool file {}", describe_path(path))),
+                _ => describe_io_error("read pool file", Path::new(&describe_path(path)), error),
             })?;
         Ok(text)
     }
 
     fn read_file(path: &Path, trusted: Option<&Credential>) -> Result<Self> {
-        Self::parse_text(&Self::read_text(path)?, trusted)
-            .map_err(|reason| Error::InvalidArgument(format!("pool file {}: {reason}", path.display())))
+        Self::parse_text(&Self::read_text(path)?, trusted).map_err(|reason| {
+            Error::InvalidArgument(format!("pool file {}: {}", path.display(), redact_secrets(&reason)))
+        })
     }
 
     /// Appends those of `addresses` that `servers` lacks.
@@ -164,6 +169,15 @@ impl PoolFile {
             Credential { claims, issuer, container_nonce: nonce_bytes.map(u64::from_be_bytes), secret, public_key };
         Ok(Self { servers: document.servers, credential })
     }
+}
+
+/// A caller may have passed the file's text or its secret instead of `path`.
+fn describe_path(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    if (text.len() > QUOTED_PATH_BYTES_MAX || text.contains('\n')) && !path.exists() {
+        return format!("<{} bytes, omitted because they may be the file's text; expected its path>", text.len());
+    }
+    redact_secrets(&text)
 }
 
 impl ClaimsTable {

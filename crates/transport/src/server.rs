@@ -4,6 +4,7 @@
 //! traffic blocks replication or the pool service.
 
 mod connection;
+mod credential_monitor;
 mod deliveries;
 mod liveness;
 mod peer_class;
@@ -28,6 +29,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::connection::Connection;
+use self::credential_monitor::CredentialMonitor;
 use self::deliveries::Deliveries;
 use self::liveness::watch_liveness;
 use self::peer_class::PeerClass;
@@ -63,6 +65,7 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
         clients: PeerClass::new(open_file_limit - open_file_limit / 8, TrafficClass::Client),
         servers: PeerClass::new(open_file_limit, TrafficClass::Maintenance),
         link: Arc::default(),
+        credential_monitor: CredentialMonitor::default(),
         retransmission_bounds: RetransmissionBounds::default(),
     });
     server.service.attach_link(server.link.clone());
@@ -87,6 +90,7 @@ struct Server<S> {
     clients: PeerClass,
     servers: PeerClass,
     link: Arc<Link>,
+    credential_monitor: CredentialMonitor,
     retransmission_bounds: RetransmissionBounds,
 }
 
@@ -144,7 +148,10 @@ impl<S: Service> Server<S> {
         let mut accepted_loss = FuturesUnordered::from_iter([self.service.wait_for_accepted_loss()]);
         // Boxed, so that an idle connection does not keep the handshake's state.
         let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
-            Ok((identity, Some(address))) => Box::pin(self.serve_tunnel(&mut stream, identity, &address)).await,
+            Ok((identity, Some(address))) => {
+                let tunnel = self.serve_tunnel(&mut stream, identity, &address);
+                Box::pin(self.credential_monitor.run_while_valid(identity, &*self.service, tunnel)).await
+            }
             Ok((identity, None)) => {
                 // The loss is polled first, so that no reply from after it reaches the client.
                 tokio::select! {
@@ -205,11 +212,12 @@ impl<S: Service> Server<S> {
         let mut liveness =
             FuturesUnordered::from_iter([watch_liveness(channel, stream, &class.reply_budget, get_stalled_bytes)]);
         let reader = FrameReader::new(read_half, &self.pool, Some(&class.receive_budget));
+        let requests = pin!(connection.receive_requests(reader));
         // The reader is polled first, so that the replies to a batch of requests leave in one system call.
         let Err(error) = tokio::select! {
             biased;
             never = self.retransmission_bounds.maintain_bounds(stream, handshake_duration) => match never {},
-            result = connection.receive_requests(reader) => result,
+            result = self.credential_monitor.run_while_valid(identity, &*self.service, requests) => result,
             result = &mut writer => return result,
             Some(result) = liveness.next() => result,
             result = deliveries.watch_socket(&class.reply_budget) => result,

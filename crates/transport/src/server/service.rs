@@ -95,6 +95,11 @@ pub trait Service: Send + Sync + 'static {
         std::future::ready(Ok(()))
     }
 
+    /// Returns false if the catalog of this server lacks the credential. Unlike [`Self::verify_registration`], it sends nothing.
+    fn may_be_registered(&self, _claims: &Claims, _issuer: Option<CredentialId>) -> bool {
+        true
+    }
+
     /// Fails if a later call of [`Self::is_revoked`] could miss a revocation that has been reported as complete.
     fn check_access_lease(&self) -> Result<()> {
         Ok(())

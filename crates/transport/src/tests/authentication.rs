@@ -93,6 +93,28 @@ async fn expiry_and_revocation_apply_to_open_connections_and_derived_credentials
     }
 }
 
+#[tokio::test]
+async fn revocation_ends_idle_connections_and_refuses_new_ones() {
+    let server = TestServer::start_new_pool();
+    let (valid, revoked) = (server.derive_administrator(), server.derive_administrator());
+    let derived = revoked.derive(Role::ReadOnly(CONTAINER), None).unwrap();
+    let open_stream = async |credential| {
+        let mut stream = TcpStream::connect(&server.address).await.unwrap();
+        let (destination, now) = (Destination::new(&server.address), std::time::Instant::now());
+        authenticate_server(&mut stream, credential, destination, now, None).await.unwrap();
+        stream
+    };
+    let valid_stream = open_stream(&valid).await;
+    let revoked_streams = [open_stream(&revoked).await, open_stream(&revoked).await, open_stream(&derived).await];
+    server.send_request(&Connector::new(derived.clone()), &create_fetch(1), &[]).await.unwrap();
+    server.service.revoked_credentials.lock().insert(revoked.claims.id);
+    for mut stream in revoked_streams {
+        limit_time(tokio::io::AsyncReadExt::read_to_end(&mut stream, &mut Vec::new())).await.unwrap();
+    }
+    assert_eq!(valid_stream.try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    assert_contains(get_refusal(&server, derived).await, "revoked");
+}
+
 type Challenge =
     ([u8; 16], crate::handshake::Endpoint, Result<Stamp>, [u8; 32], Option<crate::signature::ServerSignature>);
 type Stamp = Option<epochstore_protocol::HistoryStamp>;
