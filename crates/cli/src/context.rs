@@ -11,7 +11,7 @@ use epochstore_local_cluster::POOL_FILE_NAME;
 #[command(next_help_heading = "Global options")]
 pub struct Context {
     /// The pool file, with seed addresses and a credential
-    #[arg(long, global = true, env = "EPOCHSTORE_POOL", value_name = "FILE")]
+    #[arg(long, global = true, env = "EPOCHSTORE_POOL", hide_env_values = true, value_name = "FILE")]
     pub pool: Option<PathBuf>,
     /// Do not ask for confirmation on a terminal
     #[arg(long, short, global = true)]
@@ -31,13 +31,17 @@ impl Context {
     /// `pool extend` does not update the key file, so all its own addresses may belong to retired servers.
     pub fn load_key_file(&self) -> Result<PoolFile> {
         let mut pool_file = self.load_pool_file()?;
-        let sibling_path = self.get_pool_path()?.with_file_name(POOL_FILE_NAME);
-        for path in std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from).into_iter().chain([sibling_path]) {
-            if let Ok(other) = PoolFile::load_with_public_key(&path, &pool_file.credential) {
-                pool_file.add_servers(other.servers);
-            }
+        for other in self.load_related_files(&pool_file)? {
+            pool_file.add_servers(other.servers);
         }
         Ok(pool_file)
+    }
+
+    /// Returns the file of `EPOCHSTORE_POOL`, and then the pool file beside `key_file`, if they belong to its pool.
+    pub fn load_related_files(&self, key_file: &PoolFile) -> Result<Vec<PoolFile>> {
+        let sibling_path = self.get_pool_path()?.with_file_name(POOL_FILE_NAME);
+        let paths = std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from).into_iter().chain([sibling_path]);
+        Ok(paths.filter_map(|path| PoolFile::load_with_public_key(&path, &key_file.credential).ok()).collect())
     }
 
     pub async fn connect_pool(&self) -> Result<Pool> {

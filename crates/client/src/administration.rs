@@ -7,8 +7,8 @@ use std::time::Duration;
 use epochstore_placement::{Placement, choose_group_count};
 use epochstore_protocol::timeouts::REVOCATION_TIMEOUT;
 use epochstore_protocol::{
-    Compression, ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role,
-    SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId, ServerState, Weight,
+    Compression, ContainerId, CredentialId, CredentialListing, CredentialRecord, NewServer, PoolReply, PoolRequest,
+    Request, Response, Role, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId, ServerState, Weight,
 };
 use epochstore_transport::{Connector, Credential, Payload, PoolFile, ReplyFuture};
 use futures::StreamExt;
@@ -72,18 +72,25 @@ impl Pool {
     /// Restarts a pool service that has lost a majority of its voters, from the longest surviving log. `pool_file` needs
     /// the server key, and every server that `lost_servers` does not name must answer. `docs/operations/operations.md` has the risks.
     pub async fn recover_service(pool_file: &PoolFile, lost_servers: Vec<String>) -> Result<()> {
-        Self::request_recovery(pool_file, lost_servers, false).await
+        Self::request_recovery(pool_file, lost_servers, false, Vec::new()).await.map(drop)
     }
 
     /// Like [`Self::recover_service`], but the pool service and the groups continue with the state that the running servers
     /// have, even if that lacks acknowledged changes.
     pub async fn recover_with_loss(pool_file: &PoolFile, lost_servers: Vec<String>) -> Result<()> {
-        Self::request_recovery(pool_file, lost_servers, true).await
+        Self::request_recovery(pool_file, lost_servers, true, Vec::new()).await.map(drop)
     }
 
-    async fn request_recovery(pool_file: &PoolFile, lost_servers: Vec<String>, is_loss_accepted: bool) -> Result<()> {
+    /// Runs either kind of recovery. Unless most servers have kept running, a revocation may be lost, so it unregisters all
+    /// credentials but `retained_credentials`, and returns them.
+    pub async fn request_recovery(
+        pool_file: &PoolFile,
+        lost_servers: Vec<String>,
+        is_loss_accepted: bool,
+        retained_credentials: Vec<CredentialId>,
+    ) -> Result<Vec<CredentialRecord>> {
         let contacts = Vec::from_iter(pool_file.servers.iter().filter(|address| !lost_servers.contains(address)));
-        let request = Request::Pool(PoolRequest::Recover { lost_servers, is_loss_accepted });
+        let request = Request::Pool(PoolRequest::Recover { lost_servers, is_loss_accepted, retained_credentials });
         let connector = Connector::for_any_server(pool_file.credential.clone());
         let mut cause = "all are declared lost".to_owned();
         // Each silent address takes 20 s. So harmless requests search in parallel, and only one recovery runs at a time.
@@ -100,7 +107,12 @@ impl Pool {
             };
             match result.map_err(Error::from) {
                 Err(error @ Error::Unavailable(_)) => cause = error.to_string(),
-                result => return result.map(drop),
+                result => {
+                    return match result?.response {
+                        Response::Pool(PoolReply::Credentials(listing)) => Ok(listing.records),
+                        other => Err(reject_reply(other)),
+                    };
+                }
             }
         }
         Err(Error::Unavailable(format!("no server in the pool file can coordinate the recovery: {cause}")))

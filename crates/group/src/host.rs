@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, ContainerId, Error, GroupId, LogPositionReport, Resource, Result, ServerInstance, UsageLevel,
+    Catalog, ContainerId, Error, GroupConfiguration, GroupId, LogPositionReport, Resource, Result, ServerInstance,
+    UsageLevel,
 };
 
 use crate::context::Context;
@@ -181,6 +182,13 @@ impl GroupHost {
     /// Returns the groups that this host serves, in ascending order.
     pub fn list_served_groups(&self) -> Vec<GroupId> {
         self.groups.iter().filter(|(_, hosted)| hosted.group.get_leader().is_some()).map(|(id, _)| *id).collect()
+    }
+
+    /// Returns each group's latest configuration that the pool service is known to have recorded. That is at least the
+    /// last one under which this process has logged a record.
+    pub fn list_recorded_configurations(&self) -> Vec<(GroupId, GroupConfiguration)> {
+        let groups = self.groups.iter();
+        groups.filter_map(|(id, hosted)| Some((*id, hosted.group.get_recorded_configuration()?.clone()))).collect()
     }
 
     /// Returns the index memory that this host shares with the others of its server.

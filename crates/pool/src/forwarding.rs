@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use epochstore_protocol::timeouts::{DISK_STALL_TIMEOUT, POOL_REQUEST_TIMEOUT};
 use epochstore_protocol::{
-    ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, PoolTimes, Result,
-    UpdateAttempt,
+    ContainerId, CredentialListing, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest,
+    PoolTimes, Result, UpdateAttempt,
 };
 use tokio::time::{sleep, timeout};
 
@@ -50,13 +50,13 @@ pub(crate) async fn execute_request(
     let caller = sender.caller;
     match request {
         PoolRequest::Format { servers, group_count } => format::format_pool(node, sender, servers, group_count).await,
-        PoolRequest::Recover { ref lost_servers, is_loss_accepted } => {
-            recover_service(node, lost_servers, is_loss_accepted).await?;
+        PoolRequest::Recover { ref lost_servers, is_loss_accepted, ref retained_credentials } => {
+            let records = recover_service(node, lost_servers, is_loss_accepted, retained_credentials).await?;
             // A recovery is no request in the log, so the server that has coordinated it writes the record.
             let record = PoolState::new(node.options.credential.claims.pool).describe_request(sender, &request);
             let time = node.timekeeper.clock.estimate_wall_time().unwrap_or_else(epochstore_protocol::get_unix_time);
             record.expect("a recovery has a record").write_to_log(None, time.as_secs());
-            Ok(PoolReply::Done)
+            Ok(PoolReply::Credentials(CredentialListing { records, revoked: Default::default() }))
         }
         PoolRequest::ReportUnreachable { instance, is_refused } => {
             detector::handle_report(node, instance, is_refused);

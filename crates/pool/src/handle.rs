@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Catalog, CatalogUsage, Error, HistoryStamp, MapVersion, PoolMap, PoolReply, PoolRequest, ReplicaSummary, Result,
-    ServerInstance, SharedClock, SlowEvidence, UpdateAttempt, decode,
+    Catalog, CatalogUsage, Error, GroupConfiguration, GroupId, HistoryStamp, MapVersion, PoolMap, PoolReply,
+    PoolRequest, ReplicaSummary, Result, ServerInstance, SharedClock, SlowEvidence, UpdateAttempt, decode,
 };
 use epochstore_transport::{Credential, bind_datagram_socket};
 use tokio::runtime::Handle;
@@ -186,6 +186,15 @@ impl PoolNode {
     /// Supplies the index replicas that this process has recovered, for `pool recover`. Call it before `handle_peer`.
     pub fn report_stored_replicas(&self, replicas: Vec<ReplicaSummary>) {
         self.node.stored_replicas.get_or_init(|| replicas);
+    }
+
+    /// Supplies the configurations that this server's groups know to be recorded, for `pool recover`. `list_configurations`
+    /// may block. Call it before any group runs.
+    pub fn report_recorded_configurations(
+        &self,
+        list_configurations: impl Fn() -> Vec<(GroupId, GroupConfiguration)> + Send + Sync + 'static,
+    ) {
+        self.node.list_recorded_configurations.get_or_init(|| Box::new(list_configurations));
     }
 
     /// Returns why the device of `device_index`, or with `None` this whole server, is slow.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
-use epochstore_protocol::{Error, ReplicaSummary, Result, decode, get_monotonic_time};
+use epochstore_protocol::{Error, GroupConfiguration, GroupId, ReplicaSummary, Result, decode, get_monotonic_time};
 use epochstore_transport::Connector;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -30,6 +30,8 @@ use crate::{PoolNodeOptions, dissemination, format, registration};
 /// Lower bound of the lifetime of the connections of `call_server`.
 const CONNECTOR_LIFETIME_MIN: Duration = Duration::from_secs(5);
 
+type ListConfigurations = dyn Fn() -> Vec<(GroupId, GroupConfiguration)> + Send + Sync;
+
 pub(crate) struct Node {
     pub options: PoolNodeOptions,
     /// Distinguishes this process from others that advertise its address.
@@ -48,6 +50,8 @@ pub(crate) struct Node {
     pub get_index_bytes: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     /// The index replicas that this process has recovered.
     pub stored_replicas: OnceLock<Vec<ReplicaSummary>>,
+    /// Returns the configurations that this server's groups know to be recorded, once it has a data plane. It may block.
+    pub list_recorded_configurations: OnceLock<Box<ListConfigurations>>,
     pub timekeeper: Timekeeper,
     pub access_lease: RwLock<AccessLease>,
     pub voter: VoterSlot,
@@ -78,6 +82,7 @@ impl Node {
             speed: SpeedMonitor::default(),
             get_index_bytes: OnceLock::new(),
             stored_replicas: OnceLock::new(),
+            list_recorded_configurations: OnceLock::new(),
             timekeeper: Timekeeper::default(),
             access_lease: RwLock::default(),
             voter: VoterSlot::default(),
@@ -179,7 +184,7 @@ impl Node {
                 PeerRequest::Bootstrap(server) => encode_reply(&Voter::bootstrap_service(self, server).await?),
                 PeerRequest::Load(request) => speed::handle_load_request(self, request).await?,
                 PeerRequest::Survey => encode_reply(&describe_server(self)),
-                PeerRequest::DescribeStoredState => encode_reply(&describe_stored_state(self)?),
+                PeerRequest::DescribeStoredState => encode_reply(&describe_stored_state(self).await?),
                 PeerRequest::ForceStart => {
                     encode_reply(&self.voter.get_voter().map_or((), |voter| voter.force_start()))
                 }

@@ -241,13 +241,15 @@ pub enum PoolRequest {
         /// The lease.
         key: LeaseKey,
     },
-    /// Restarts a pool service that has lost a majority of its voters, from the longest surviving log. Answered by `Done`,
-    /// or by `ConditionFailed` if that is unnecessary or known to be unsafe.
+    /// Restarts a pool service that has lost a majority of its voters, from the longest surviving log. Answered by
+    /// `Credentials` with those that it has unregistered, or by `ConditionFailed` if that is unnecessary or known to be unsafe.
     Recover {
         /// The addresses of servers that will never return with their state. All others must answer.
         lost_servers: Vec<String>,
         /// Makes the pool service and the groups continue although they may lack acknowledged changes.
         is_loss_accepted: bool,
+        /// The credentials that stay registered even if a revocation may be lost.
+        retained_credentials: Vec<CredentialId>,
     },
     /// Answered by `Ticket`. Servers merge concurrent requests along a tree, so those may get the same one.
     DrawTicket,

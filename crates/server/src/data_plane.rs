@@ -89,6 +89,11 @@ impl DataPlane {
             receivers.push((store, receiver));
         }
         let hosts = Arc::new(LocalHosts(handles));
+        let reporting_hosts = Arc::downgrade(&hosts);
+        node.report_recorded_configurations(move || {
+            let drivers = reporting_hosts.upgrade().map(|hosts| hosts.0.clone()).unwrap_or_default();
+            drivers.iter().flat_map(|driver| driver.host.lock().list_recorded_configurations()).collect()
+        });
         let maintenance = Maintenance::start(MaintenanceOptions {
             instance,
             hosts: hosts.clone(),

@@ -15,8 +15,8 @@ records under an unrecorded configuration (`raft/loss_evidence.rs`). With `--acc
 
 **Rejected.** Reconstructing without consent: the longest log may be on a lost server, and a stored catalog can lack the last 3 s.
 
-**Limit.** A change that left no trace on any remaining server cannot be detected, such as a revocation in a pool of five with three
-lost and two old disks.
+**Limit.** A change that left no trace on any remaining server cannot be detected, as in a pool of five with three
+lost and two old disks. [Revocations](traceless-recovery.md) stay effective nevertheless.
 
 **Tests.** `stored_catalog_of_another_server_stops_old_voters_and_survives_their_recovery`,
 `lost_failover_needs_consent_and_is_then_taken_from_the_index_replicas`, and the cases `recover_undoes_catalog_changes`,

@@ -9,7 +9,7 @@ use epochstore_client::{Pool, ServerId, Weight};
 use epochstore_local_cluster::{
     POOL_FILE_NAME, SERVER_KEY_FILE_NAME, add_seed_addresses, create_private_directory, write_key_files,
 };
-use epochstore_protocol::{PoolMap, SERVER_COUNT_MIN};
+use epochstore_protocol::{PoolMap, Role, SERVER_COUNT_MIN};
 use epochstore_server::{ServerConfig, check_directory_syntax};
 
 use super::maintain;
@@ -247,10 +247,23 @@ async fn recover_service(
         context.confirm_action(
             "Give up the writes, checkpoints, containers and revocations that the running servers lack",
         )?;
-        Pool::recover_with_loss(&pool_file, lost_addresses).await?;
     } else {
         context.confirm_action("Replace the pool service, and undo any change that only its lost voters recorded")?;
-        Pool::recover_service(&pool_file, lost_addresses).await?;
+    }
+    // The operator's next commands use this credential.
+    let own_claims = context.load_related_files(&pool_file)?.into_iter().map(|file| file.credential.claims);
+    let retained =
+        Vec::from_iter(own_claims.filter(|claims| claims.role == Role::Administrator).take(1).map(|claims| claims.id));
+    let unregistered = Pool::request_recovery(&pool_file, lost_addresses, is_loss_accepted, retained).await?;
+    if !unregistered.is_empty() {
+        print_line(
+            "most servers have restarted or are lost, so a revocation may be lost; these credentials are refused until \
+             `epochstore credential register FILE`:",
+        )?;
+        print_table(
+            ["ID", "LABEL"],
+            Vec::from_iter(unregistered.into_iter().map(|record| [record.claims.id.to_string(), record.label])),
+        )?;
     }
     print_line(
         "the pool service continues from the longest surviving log; `epochstore wait` returns once the pool serves",

@@ -101,6 +101,10 @@ impl Group {
         }
     }
 
+    pub fn get_recorded_configuration(&self) -> Option<&GroupConfiguration> {
+        self.recorded.as_ref()
+    }
+
     /// Returns the estimated memory of the largest replica. Others exist only during a failover, which has headroom.
     pub fn estimate_memory_bytes(&self) -> u64 {
         let leader_bytes = self.get_leader().map_or(0, Leader::estimate_memory_bytes);

@@ -25,6 +25,12 @@ impl Group {
     ) -> Result<()> {
         match (message, &mut self.role) {
             (PeerMessage::Append(configuration), _) => {
+                // Only a serving leader appends. `Recorded` may have been lost, and `pool recover` relies on the backups.
+                if self.recorded.as_ref().is_none_or(|recorded| recorded.id < configuration)
+                    && let Some(replica) = self.replicas.get(&configuration)
+                {
+                    self.handle_recorded(replica.configuration.clone(), context);
+                }
                 if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
                     replica
                         .handle_append(trailer, context)

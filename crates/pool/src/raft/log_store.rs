@@ -167,7 +167,7 @@ impl LogStore {
     }
 
     /// Passes the log to the voter that `vote` names, and appends `payloads` in its term, in one atomic write.
-    pub async fn reassign_log(&self, vote: Vote, payloads: [EntryPayloadOf<Types>; 2]) -> io::Result<()> {
+    pub async fn reassign_log(&self, vote: Vote, payloads: Vec<EntryPayloadOf<Types>>) -> io::Result<()> {
         self.replace_image(|image| {
             // After a crash during the installation of a snapshot, the entries can end before it.
             let snapshot_end = image.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);

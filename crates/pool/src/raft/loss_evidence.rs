@@ -2,15 +2,17 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use epochstore_protocol::{
-    CatalogVersion, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, ReplicaSummary, Result,
-    ServerId,
+    Catalog, CatalogVersion, ConfigurationId, ContainerId, CredentialId, CredentialRecord, Error, GroupConfiguration,
+    GroupId, MapVersion, ReplicaSummary, Result, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::state_machine::replay_log;
 use crate::node::Node;
+use crate::state::is_retained;
 
 pub(super) type ReplicasByServer = BTreeMap<ServerId, Vec<ReplicaSummary>>;
 
@@ -19,6 +21,8 @@ pub(super) type ReplicasByServer = BTreeMap<ServerId, Vec<ReplicaSummary>>;
 pub(crate) struct StoredState {
     /// The index replicas at the start of the process.
     pub(super) replicas: Vec<ReplicaSummary>,
+    /// What the groups of a running server have learned since from the pool service.
+    pub(super) recorded_configurations: Vec<(GroupId, GroupConfiguration)>,
     pub(super) log: Option<LogSummary>,
 }
 
@@ -29,6 +33,8 @@ pub(super) struct LogSummary {
     pub last_container: ContainerId,
     pub map_version: MapVersion,
     configurations: Vec<GroupConfiguration>,
+    /// The registered credentials that are not revoked.
+    credentials: Vec<CredentialRecord>,
 }
 
 /// The highest map version and container id in some index replicas. The pool service has committed both.
@@ -64,20 +70,67 @@ impl ReplicaBounds {
 }
 
 /// Answers `DescribeStoredState`.
-pub(crate) fn describe_stored_state(node: &Node) -> Result<StoredState> {
+pub(crate) async fn describe_stored_state(node: &Arc<Node>) -> Result<StoredState> {
+    let owned_node = node.clone();
+    let list_configurations =
+        move || owned_node.list_recorded_configurations.get().map_or_else(Vec::new, |list| list());
+    let recorded_configurations = tokio::task::spawn_blocking(list_configurations)
+        .await
+        .map_err(|error| Error::Unavailable(format!("cannot list the groups' configurations: {error}")))?;
     let state = node.voter.get_voter().map(|voter| replay_log(node, &voter.store)).transpose()?;
     let log = state.map(|(state, publication)| LogSummary {
         catalog_version: state.get_catalog().version,
         last_container: state.get_catalog().last_container,
         map_version: publication.get_versions().map,
         configurations: state.list_configurations().to_vec(),
+        credentials: Vec::from_iter(
+            state
+                .get_catalog()
+                .credentials
+                .values()
+                .filter(|record| !is_retained(record, &[], state.get_catalog()))
+                .cloned(),
+        ),
     });
-    Ok(StoredState { replicas: node.stored_replicas.get().cloned().unwrap_or_default(), log })
+    Ok(StoredState { replicas: node.stored_replicas.get().cloned().unwrap_or_default(), recorded_configurations, log })
 }
 
 impl LogSummary {
+    /// Takes each group's highest configuration among `recorded`, all of which were committed. Returns those that the log lacks.
+    pub fn adopt_configurations(
+        &mut self,
+        recorded: Vec<(GroupId, GroupConfiguration)>,
+    ) -> BTreeMap<GroupId, GroupConfiguration> {
+        let mut adopted = BTreeMap::new();
+        for (group, configuration) in recorded {
+            if let Some(own) = self.configurations.get_mut(usize::from(group.0)).filter(|own| own.id < configuration.id)
+            {
+                own.clone_from(&configuration);
+                adopted.insert(group, configuration);
+            }
+        }
+        adopted
+    }
+
+    /// Returns the credentials of the log and of the servers' `newest` catalog that `RetainCredentials` unregisters.
+    pub fn list_unretained_credentials(&self, newest: &Catalog, retained: &[CredentialId]) -> Vec<CredentialRecord> {
+        let only_logged = self.credentials.iter().filter(|record| !newest.credentials.contains_key(&record.claims.id));
+        newest
+            .credentials
+            .values()
+            .chain(only_logged)
+            .filter(|record| !is_retained(record, retained, newest))
+            .cloned()
+            .collect()
+    }
+
+    /// Returns a group whose configuration follows from a map that the log lacks.
+    pub fn find_later_configuration(&self) -> Option<usize> {
+        self.configurations.iter().position(|configuration| configuration.id.map_version > self.map_version)
+    }
+
     /// Returns a group that has logged records under a configuration that the log lacks. An unfinished failover leaves
-    /// such a configuration too, but without further records. `replicas` must be current.
+    /// such a configuration too, but without further records. `replicas` must include those of all restarted servers.
     pub fn find_unrecorded_failover(&self, replicas: &[ReplicaSummary]) -> Option<GroupId> {
         let compare_ids = |replica: &ReplicaSummary| {
             Some(replica.configuration.id.cmp(&self.configurations.get(usize::from(replica.group.0))?.id))
@@ -209,6 +262,7 @@ mod tests {
                 last_container: ContainerId(1),
                 map_version: MapVersion(1),
                 configurations: vec![make_configuration(recorded_attempt, 0..0)],
+                credentials: Vec::new(),
             };
             assert_eq!(log.choose_configurations(&replicas)[&GroupId(0)].id.attempt, expected_attempt, "{replicas:?}");
         }

@@ -18,12 +18,14 @@ mod survey;
 mod tests;
 mod voter;
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ContainerId, Error, MapVersion, PoolReply, PoolRequest, RequestToken, ServerId, UpdateAttempt,
+    ContainerId, CredentialId, Error, GroupConfiguration, GroupId, MapVersion, PoolReply, PoolRequest, RequestToken,
+    ServerId, UpdateAttempt,
 };
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
@@ -97,6 +99,10 @@ pub(crate) enum Operation {
     RemovePollSets(Vec<MapVersion>),
     /// Releases provisional pins that their clients have not renewed.
     ReleasePins(ContainerId, Vec<RequestToken>),
+    /// Follows the entry of a recovery. It restores the failovers that only the lost voters had recorded.
+    AdoptConfigurations(BTreeMap<GroupId, GroupConfiguration>),
+    /// Follows the entry of a recovery that may have lost a revocation. It unregisters all other credentials.
+    RetainCredentials(Vec<CredentialId>),
 }
 
 /// A request with all that its execution and its audit record need.

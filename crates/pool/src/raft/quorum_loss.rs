@@ -1,15 +1,17 @@
 //! `pool recover`: a new Raft group from the longest surviving log, after a majority of the voters have lost theirs.
 //!
-//! The survivor takes a new id, and appends a membership of itself alone in a term far above the old group's. From
+//! The survivor takes a new id, and appends what the other servers know and a membership of itself alone in a term far above the old group's. From
 //! there the ordinary paths apply: it is elected, adds voters until there are five, and the old voters discard their
 //! state when they hear of it. The file is replaced atomically, so the command can be repeated after a crash.
 //! See `journal/pool-service-recovery.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Error, PoolMap, PoolRequest, ReplicaSummary, Request, Result, ServerEntry, ServerId, ServerState, VOTER_COUNT,
+    CredentialId, CredentialRecord, Error, GroupConfiguration, GroupId, PollSet, PoolMap, PoolRequest, ReplicaSummary,
+    Request, Result, ServerEntry, ServerId, ServerState, VOTER_COUNT,
 };
 use epochstore_transport::Payload;
 use futures::{StreamExt, stream};
@@ -41,6 +43,10 @@ pub(crate) struct RecoveryPlan {
     pub(super) catalog: Option<StoredCatalog>,
     pub(super) reconstruction: Option<Reconstruction>,
     pub(super) loss_scope: LossScope,
+    /// Those that running servers know to be recorded, and that the survivor's log lacks.
+    pub(super) configurations: BTreeMap<GroupId, GroupConfiguration>,
+    /// `None` keeps all credentials.
+    pub(super) retained_credentials: Option<Vec<CredentialId>>,
 }
 
 type Surveys = [(VoterHost, Survey)];
@@ -57,8 +63,13 @@ pub(crate) fn follows_recovery(leader: &LeaderHint, term: u64) -> bool {
     leader.leadership.0.saturating_sub(term) > TERM_STEP / 2
 }
 
-/// Answers `PoolRequest::Recover`.
-pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], is_loss_accepted: bool) -> Result<()> {
+/// Answers `PoolRequest::Recover`. Returns the credentials that it unregisters.
+pub(crate) async fn recover_service(
+    node: &Arc<Node>,
+    lost_servers: &[String],
+    is_loss_accepted: bool,
+    retained_credentials: &[CredentialId],
+) -> Result<Vec<CredentialRecord>> {
     let map = node.view.get_map();
     let map = map.ok_or_else(|| Error::Unavailable(format!("server {} has no pool map", node.get_address())))?;
     let mut surveys = survey_servers(node, &map, lost_servers).await?;
@@ -81,7 +92,7 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     };
     let find_status = |id| iter_voters(&surveys).find(|voter| voter.1 == id).map(|voter| voter.2);
     if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| status.is_running)) {
-        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await;
+        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await.map(|()| Vec::new());
     }
     // Its replicas would replace those of the pool's history. By deleting the stored map, an operator accepts them.
     let is_diverged = |survey: &Survey| {
@@ -94,12 +105,14 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
             host.address, newest_map.version
         )));
     }
-    let (mut log, replicas) = fetch_stored_states(node, &surveys, host).await?;
-    let is_log_complete = surveys.iter().all(|(_, survey)| {
-        !has_newer_map(survey, last_log_id)
-            && survey.origin.catalog_entry <= Some(last_log_id)
-            && survey.replica_bounds.find_missing_change(log.map_version, log.last_container).is_none()
-    });
+    let (mut log, replicas, recorded) = fetch_stored_states(node, &surveys, host).await?;
+    let configurations = log.adopt_configurations(recorded);
+    let is_log_complete = configurations.is_empty()
+        && surveys.iter().all(|(_, survey)| {
+            !has_newer_map(survey, last_log_id)
+                && survey.origin.catalog_entry <= Some(last_log_id)
+                && survey.replica_bounds.find_missing_change(log.map_version, log.last_container).is_none()
+        });
     // Voters that have started since the survey commit further maps.
     let surveyed_entry = surveys.iter().filter_map(|(_, survey)| survey.origin.map_entry).max();
     let map_entry = committed.origin.map_entry.min(surveyed_entry);
@@ -114,7 +127,7 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
         )));
     }
     if is_log_complete && !is_restore_incomplete && is_quorum(&status.membership, |id| find_status(id).is_some()) {
-        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await;
+        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await.map(|()| Vec::new());
     }
     if surveys.len() < VOTER_COUNT {
         return Err(refuse_recovery(format!("{} servers answer, and it needs {VOTER_COUNT}", surveys.len())));
@@ -125,6 +138,12 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let is_newer =
         newest.origin.catalog_entry > Some(last_log_id) || newest.get_versions().catalog > log.catalog_version;
     log.last_container = log.last_container.max(newest.catalog.get_catalog().last_container);
+    // A revocation completes once half of the servers have it. Any number of stopped servers can have old disks.
+    let is_running = |server| surveys.iter().any(|(host, survey)| host.server == server && survey.is_registered);
+    let has_all_revocations = PollSet::from_map(&newest_map).has_majority(is_running);
+    let retained_credentials = (!has_all_revocations).then(|| retained_credentials.to_vec());
+    let unregistered_credentials = (retained_credentials.as_ref())
+        .map_or_else(Vec::new, |retained| log.list_unretained_credentials(newest.catalog.get_catalog(), retained));
     let reconstruction =
         match describe_loss(&surveys, last_log_id, &log, &Vec::from_iter(replicas.values().flatten().cloned())) {
             None if !(is_restore_incomplete && is_loss_accepted) => None,
@@ -141,8 +160,19 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let entries = surveys.iter().filter_map(|(_, survey)| Some(survey.origin.get_last_entry()?.leader_id.term));
     let term = votes.chain(entries).fold(last_log_id.leader_id.term, u64::max).saturating_add(TERM_STEP);
     let catalog = is_newer.then(|| newest.catalog.into());
-    let plan = RecoveryPlan { survivor, host: host.clone(), term, catalog, reconstruction, loss_scope };
-    node.call_server(&host.address, PeerRequest::Recover(Box::new(plan)), STEP_TIMEOUT).await
+    let plan = RecoveryPlan {
+        survivor,
+        host: host.clone(),
+        term,
+        catalog,
+        reconstruction,
+        loss_scope,
+        configurations,
+        retained_credentials,
+    };
+    node.call_server(&host.address, PeerRequest::Recover(Box::new(plan)), STEP_TIMEOUT)
+        .await
+        .map(|()| unregistered_credentials)
 }
 
 /// Ends the waits of a service whose quorum has its state: for servers that may know later entries, and for longer index logs.
@@ -225,22 +255,23 @@ async fn fetch_newest<Rank: Ord>(
     Publication::from_update(node.call_server(&host.address, request, STEP_TIMEOUT).await?)
 }
 
-/// Returns the end of the log on `survivor`, and the index replicas of all servers.
+/// Returns the end of the log on `survivor`, and the index replicas and recorded configurations of all servers.
 async fn fetch_stored_states(
     node: &Node,
     surveys: &Surveys,
     survivor: &VoterHost,
-) -> Result<(LogSummary, ReplicasByServer)> {
-    let (mut log, mut replicas) = (None, ReplicasByServer::new());
+) -> Result<(LogSummary, ReplicasByServer, Vec<(GroupId, GroupConfiguration)>)> {
+    let (mut log, mut replicas, mut recorded) = (None, ReplicasByServer::new(), Vec::new());
     for (host, _) in surveys {
         let request = PeerRequest::DescribeStoredState;
         let state: StoredState = call_peer(&node.create_connector(), &host.address, &request, STEP_TIMEOUT).await?;
         replicas.insert(host.server, state.replicas);
+        recorded.extend(state.recorded_configurations);
         log = log.or(state.log.filter(|_| host == survivor));
     }
     let log =
         log.ok_or_else(|| refuse_recovery(format!("the voter on {} was replaced meanwhile", survivor.address)))?;
-    Ok((log, replicas))
+    Ok((log, replicas, recorded))
 }
 
 fn has_newer_map(survey: &Survey, last_log_id: LogId) -> bool {
@@ -259,11 +290,15 @@ fn describe_loss(
         return Some(format!("map_version={} of server {}", survey.known.versions.map, host.address));
     }
     let change = ReplicaBounds::from_replicas(replicas).find_missing_change(log.map_version, log.last_container);
-    if change.is_some() || surveys.iter().any(|(_, survey)| survey.is_registered) {
+    let change =
+        change.or_else(|| log.find_later_configuration().map(|group| format!("the last failover of group {group}")));
+    if change.is_some() {
         return change;
     }
-    // A stored catalog can lack the last seconds.
-    if let Some((host, survey)) = surveys.iter().find(|(_, survey)| survey.origin.catalog_entry > Some(last_log_id)) {
+    // A stored catalog can lack the last seconds, unlike that of a running server.
+    let running = surveys.iter().filter(|(_, survey)| survey.is_registered);
+    let known_entry = running.filter_map(|(_, survey)| survey.origin.catalog_entry).fold(last_log_id, LogId::max);
+    if let Some((host, survey)) = surveys.iter().find(|(_, survey)| survey.origin.catalog_entry > Some(known_entry)) {
         return Some(format!(
             "the stored catalog_version={} of server {}",
             survey.known.versions.catalog, host.address

@@ -125,11 +125,18 @@ impl ServiceState {
                 | Operation::RecoverState(..)
                 | Operation::ForgetLogPositions
                 | Operation::AcceptLoss(..)
+                | Operation::RetainCredentials(_)
         );
         let has_lasting_effect = changes_history || operation.has_lasting_effect();
         // No leader issued the entry of a recovery, so it has no time.
-        if !matches!(operation, Operation::Recover(_) | Operation::RecoverState(..) | Operation::AcceptLoss(Some(_), _))
-            && let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
+        if !matches!(
+            operation,
+            Operation::Recover(_)
+                | Operation::RecoverState(..)
+                | Operation::AcceptLoss(Some(_), _)
+                | Operation::AdoptConfigurations(_)
+                | Operation::RetainCredentials(_)
+        ) && let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
             && (previous_leader != leader || matches!(operation, Operation::RebaseClock | Operation::BeginBranch(_)))
         {
             self.pool.rebase_clock(previous_time, time);
@@ -166,6 +173,8 @@ impl ServiceState {
                 self.pool.record_accepted_loss(loss_scope);
                 self.pool.delete_candidates();
             }
+            Operation::AdoptConfigurations(configurations) => self.pool.adopt_configurations(configurations),
+            Operation::RetainCredentials(credentials) => self.pool.retain_credentials(&credentials),
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
             Operation::ReleasePins(container, tokens) => self.pool.release_provisional_pins(container, &tokens),
             Operation::TrackPollSets => _ = self.pool.former_poll_sets.get_or_insert_default(),

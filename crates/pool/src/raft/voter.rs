@@ -136,7 +136,16 @@ impl Voter {
 
     /// Answers `Recover`. The id changes, so that voters of the old group cannot address this one.
     pub async fn recover_service(node: &Arc<Node>, plan: RecoveryPlan) -> Result<()> {
-        let RecoveryPlan { survivor, host, term, catalog, reconstruction, loss_scope } = plan;
+        let RecoveryPlan {
+            survivor,
+            host,
+            term,
+            catalog,
+            reconstruction,
+            loss_scope,
+            configurations,
+            retained_credentials,
+        } = plan;
         let _transition = node.voter.transition.lock().await;
         let voter = node.voter.get_voter().filter(|voter| voter.id == survivor);
         let voter = voter.ok_or_else(|| Error::ConditionFailed(format!("voter {survivor} was replaced meanwhile")))?;
@@ -146,9 +155,12 @@ impl Voter {
             Some(reconstruction) => Operation::AcceptLoss(Some(Box::new((catalog, reconstruction))), loss_scope),
             None => Operation::RecoverState(catalog, None),
         };
-        let command = Command { time: Duration::ZERO, operation };
-        let payloads =
-            [EntryPayload::Normal(command), EntryPayload::Membership(membership.map_err(convert_store_error)?)];
+        let operations = [operation, Operation::AdoptConfigurations(configurations)].into_iter();
+        let operations = operations.chain(retained_credentials.map(Operation::RetainCredentials));
+        let mut payloads = Vec::from_iter(
+            operations.map(|operation| EntryPayload::Normal(Command { time: Duration::ZERO, operation })),
+        );
+        payloads.push(EntryPayload::Membership(membership.map_err(convert_store_error)?));
         tracing::warn!(term, last_log_id = ?voter.store.get_last_log_id(), "recovering the pool service from this voter");
         voter.is_discarded.send_replace(true);
         voter.stop_raft().await;

@@ -75,7 +75,7 @@ impl PoolState {
                 ("begin_maintenance", None, Some(format!("{} for {duration:?}", join_items(servers))))
             }
             PoolRequest::EndMaintenance(servers) => ("end_maintenance", None, Some(join_items(servers))),
-            PoolRequest::Recover { lost_servers, is_loss_accepted } => {
+            PoolRequest::Recover { lost_servers, is_loss_accepted, .. } => {
                 let action = if *is_loss_accepted { "accept_loss" } else { "recover_pool" };
                 (action, None, Some(join_items(lost_servers)))
             }

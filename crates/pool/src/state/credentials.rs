@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochstore_protocol::{Claims, CredentialId, CredentialListing, CredentialRecord, Error, PoolReply, Result, Role};
+use epochstore_protocol::{
+    Catalog, Claims, CredentialId, CredentialListing, CredentialRecord, Error, PoolReply, Result, Role,
+};
 
 use super::{Caller, PoolState};
 
@@ -95,6 +97,13 @@ impl PoolState {
         Ok(())
     }
 
+    /// Unregisters all credentials that are neither in `retained` nor known to be revoked.
+    pub(crate) fn retain_credentials(&mut self, retained: &[CredentialId]) {
+        let catalog = self.get_catalog().clone();
+        let credentials = self.containers.get_catalog_mut().change_credentials();
+        credentials.retain(|_, record| is_retained(record, retained, &catalog));
+    }
+
     fn remove_invalid_credentials(&mut self, now: Duration) {
         let catalog = self.get_catalog().clone();
         self.containers.get_catalog_mut().change_credentials().retain(|_, CredentialRecord { claims, issuer, .. }| {
@@ -103,6 +112,12 @@ impl PoolState {
                 && !matches!(claims.role, Role::ReadWrite(id) | Role::ReadOnly(id) if catalog.is_deleted(id))
         });
     }
+}
+
+/// Returns whether [`PoolState::retain_credentials`] keeps `record`.
+pub(crate) fn is_retained(record: &CredentialRecord, retained: &[CredentialId], catalog: &Catalog) -> bool {
+    retained.contains(&record.claims.id)
+        || Caller::new(&record.claims, record.issuer).verify_not_revoked(catalog).is_err()
 }
 
 pub(crate) fn validate_label(label: &str) -> Result<()> {

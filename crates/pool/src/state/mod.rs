@@ -38,7 +38,7 @@ pub(crate) use catalog::{AccessDelta, CatalogDelta, StoredCatalog, VersionedCata
 use containers::ContainerTable;
 pub(crate) use containers::validate_name;
 use credentials::CredentialTable;
-pub(crate) use credentials::validate_label;
+pub(crate) use credentials::{is_retained, validate_label};
 pub(crate) use edit::RecordEdit;
 pub(crate) use history::{BranchId, History, UNKNOWN_BRANCH};
 pub(crate) use quota::StoredQuotas;

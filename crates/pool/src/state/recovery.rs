@@ -27,6 +27,16 @@ impl PoolState {
         self.usages.clear();
     }
 
+    /// Repeats the swaps of lost log entries.
+    pub(crate) fn adopt_configurations(&mut self, configurations: BTreeMap<GroupId, GroupConfiguration>) {
+        for (group, configuration) in configurations {
+            if let Some(recorded) = self.configurations.get_mut(usize::from(group.0)) {
+                *recorded = configuration;
+                self.reset_usage_positions(group);
+            }
+        }
+    }
+
     /// Like [`Self::recover_catalog`], but `catalog` is known to be newer, and has its quotas and history.
     pub(crate) fn recover_state(&mut self, catalog: Option<StoredCatalog>, reconstruction: Option<Reconstruction>) {
         if let Some(catalog) = catalog {

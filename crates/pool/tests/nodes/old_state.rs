@@ -26,7 +26,9 @@ async fn wait_for_refusal(cluster: &Cluster, index: usize, expected: &str) {
 async fn recover_service(cluster: &Cluster, index: usize, lost: &[usize], is_loss_accepted: bool) -> Result<PoolReply> {
     let get_address = |&index: &usize| cluster.make_options(index, Default::default()).advertised_address;
     let lost_servers = lost.iter().map(get_address).collect();
-    cluster.execute(index, PoolRequest::Recover { lost_servers, is_loss_accepted }).await
+    cluster
+        .execute(index, PoolRequest::Recover { lost_servers, is_loss_accepted, retained_credentials: Vec::new() })
+        .await
 }
 
 fn save_disks(cluster: &Cluster, indexes: &[usize]) -> Vec<(usize, TempDir)> {

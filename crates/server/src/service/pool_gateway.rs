@@ -108,7 +108,10 @@ impl PoolGateway {
     /// `Format` also succeeds in a pool that exists, where it must not register its sender.
     fn is_pool_unused(&self) -> bool {
         let catalog = self.node.watch_catalog().borrow().clone();
-        catalog.credentials.is_empty() && catalog.revoked_credentials.is_empty() && catalog.containers.is_empty()
+        // A recovery can empty the register, but it raises `last_container`.
+        catalog.credentials.is_empty()
+            && catalog.revoked_credentials.is_empty()
+            && catalog.last_container == ContainerId(0)
     }
 
     fn is_deleted(&self, container: ContainerId) -> bool {

@@ -84,7 +84,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, PoolRequest::ListCredentials),
         (Administrator, PoolRequest::RevokeCredential(CredentialId(1))),
         (Server, PoolRequest::AdvanceHorizon { container, limit: epoch, is_urgent: true }),
-        (Server, PoolRequest::Recover { lost_servers: vec![], is_loss_accepted: true }),
+        (Server, PoolRequest::Recover { lost_servers: vec![], is_loss_accepted: true, retained_credentials: vec![] }),
         (Server, PoolRequest::PublishUsage(container)),
         (Server, PoolRequest::ReportLogPositions(vec![])),
         (Server, PoolRequest::GetLogPositions(vec![])),
