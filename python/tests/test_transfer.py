@@ -141,7 +141,8 @@ def test_last_part_commits_and_repetitions_change_nothing(archive: Path, destina
     verify_field(destination, 1)
     job = destination.pool.container(destination.name)
     write_field(job, 2, FIELD[:8])
-    assert destination.import_checkpoint(archive, take_over=True) == transfer._replace(transferred_bytes=0)
+    with pytest.warns(RuntimeWarning, match="latest checkpoint is step 2"):
+        assert destination.import_checkpoint(archive, take_over=True) == transfer._replace(transferred_bytes=0)
     write_field(job, 3, FIELD[:8])
 
     destination.delete_checkpoint(1)

@@ -132,6 +132,7 @@ impl Operation {
             request,
             PoolRequest::BeginSnapshot { .. }
                 | PoolRequest::HoldLease { .. }
+                | PoolRequest::HoldCheckpointLease { .. }
                 | PoolRequest::ReleaseLease { .. }
                 | PoolRequest::AdvanceHorizon { .. }
                 | PoolRequest::ReportUsage(_)
