@@ -10,10 +10,17 @@ import asyncio
 import contextlib
 import functools
 import threading
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 
-from epochstore._zarr_metadata import Resize, _prepare_resize, _reload_metadata, _update_node, check_generation
-from epochstore._zarr_shapes import ShapeMarker
+from epochstore._zarr_metadata import (
+    Resize,
+    ShapeCommit,
+    _prepare_resize,
+    _reload_metadata,
+    _update_node,
+    check_generation,
+)
+from epochstore._zarr_shapes import ShapeMarker, copy_with_shape
 from epochstore._zarr_transactions import Transaction, format_generation_key, format_shape_marker_key
 from epochstore._zarr_updates import Updates, get_conditional_store
 from epochstore.errors import ConditionFailedError, Error
@@ -63,8 +70,8 @@ class DistributedAppend:
         """Let other writers fence the markers that remain."""
         self._stop_event.set()
 
-    async def commit_shapes(self, check_members: Callable[[], Awaitable[None]]) -> None:
-        """Make the values visible unless `check_members` raises. Raise `StaleHandleError` after a fence."""
+    async def commit_shapes(self, commit: ShapeCommit) -> None:
+        """Make the values visible with `commit`. Raise `StaleHandleError` after a fence."""
         # Attribute changes must wait from now on, because the commit requires the versions of all documents.
         self._markers = self._commit_markers
         # `check_generation` reports a fence.
@@ -75,12 +82,14 @@ class DistributedAppend:
             keys = [format_generation_key(resize.array.path) for resize in self._resizes]
             epochs = await asyncio.to_thread(self._store._read_epochs, keys)
             transaction.conditions.update(zip(keys, epochs, strict=True))
+            arrays = []
             for (array, shape, _), epoch in zip(self._resizes, epochs, strict=True):
                 check_generation(array, epoch, self.generations[array.path])
-                stored = await _reload_metadata(transaction, array, checks_shape=True)
-                await stored._save_metadata(stored.metadata.update_shape(shape))
+                resized = copy_with_shape(await _reload_metadata(transaction, array, checks_shape=True), shape)
+                await resized._save_metadata(resized.metadata)
+                arrays.append(resized)
             transaction.updates |= dict.fromkeys(self._markers)
-            await check_members()
+            await commit(transaction, arrays)
 
         await _update_node(self._resizes[0].array, apply_change)
 

@@ -36,6 +36,7 @@ from zarr.storage._common import ensure_no_existing_node, make_store_path
 from epochstore._zarr_assignments import Assignment, current_assignment
 from epochstore._zarr_calls import set_context
 from epochstore._zarr_deletion import list_marker_keys, report_unfreed_space
+from epochstore._zarr_groups import invalidate_member_checks
 from epochstore._zarr_hooks import Method, wrap_method
 from epochstore._zarr_shapes import (
     ShapeMarker,
@@ -65,6 +66,8 @@ from epochstore.errors import (
 )
 
 Node: TypeAlias = "AsyncArray[Any] | AsyncGroup"
+ShapeCommit: TypeAlias = "Callable[[Transaction, Sequence[AsyncArray[Any]]], Awaitable[None]]"
+"""Commits a transaction that stores the metadata of the given handles."""
 
 # After this many conflicts an append stores its marker first, so that shorter updates cannot starve it.
 _OPTIMISTIC_ATTEMPT_COUNT = 2
@@ -157,6 +160,7 @@ async def _prepare_resize(transaction: Transaction, array: AsyncArray[Any], chec
 
 
 def _set_handle_shape(array: AsyncArray[Any], shape: tuple[int, ...], epoch: int) -> None:
+    _renew_dask_token(array)
     # The calls of threads that share the handle may return in another order than they have committed.
     if epoch >= vars(array).get(_SHAPE_EPOCH_ATTRIBUTE, 0):
         vars(array).update({"metadata": array.metadata.update_shape(shape), _SHAPE_EPOCH_ATTRIBUTE: epoch})
@@ -204,7 +208,9 @@ def check_generation(array: AsyncArray[Any], epoch: int | None, expected_epoch: 
         )
 
 
-async def resize_arrays(resizes: Sequence[Resize], regions: Sequence[AppendedRegion] = ()) -> int:
+async def resize_arrays(
+    resizes: Sequence[Resize], regions: Sequence[AppendedRegion] = (), commit: ShapeCommit | None = None
+) -> int:
     """Change the shapes of arrays of one store in one commit, which makes `regions` visible, and return its epoch."""
     attempt_indexes = itertools.count()
     shrinks = [resize for resize in resizes if any(np.less(resize.shape, resize.array.shape))]
@@ -223,14 +229,17 @@ async def resize_arrays(resizes: Sequence[Resize], regions: Sequence[AppendedReg
                 arrays.append(await _prepare_resize(transaction, array, checks_shape=True))
         if regions:
             await _write_appended_regions(transaction, regions, attempt_index)
-        for stored, resize in zip(arrays, resizes, strict=True):
-            await stored._save_metadata(stored.metadata.update_shape(resize.shape))
+        arrays = [copy_with_shape(stored, resize.shape) for stored, resize in zip(arrays, resizes, strict=True)]
+        for resized in arrays:
+            await resized._save_metadata(resized.metadata)
         for array, shape, deletes_chunks in shrinks:
             transaction.updates[format_generation_key(array.path)] = None
             if deletes_chunks:
                 outer_shape = tuple(map(max, array.shape, outer_shapes.get(array.path) or array.shape))
                 transaction.updates |= ShapeMarker(outer_shape, is_appending=False).build_update(array.path)
                 await delete_outer_chunks(array, shape, deleted_chunk_count)
+        if commit is not None:
+            await commit(transaction, arrays)
 
     try:
         _, epoch = await _update_node(resizes[0].array, apply_change)
@@ -323,6 +332,9 @@ async def _set_selection(original: Method, array: AsyncArray[Any], indexer: Any,
             previous, assignment = assignment, await retry_conflicts(validate_assignment)
             if assignment.conditions == previous.conditions:
                 raise
+        finally:
+            # A failed assignment may have changed chunks too.
+            _renew_dask_token(array)
 
 
 async def _set_item(
@@ -424,6 +436,8 @@ async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_p
         if node.metadata.zarr_format == 2:
             await ensure_no_existing_node(node.store_path, zarr_format=2)
         transaction.updates |= dict.fromkeys([format_generation_key(node.path), format_shape_marker_key(node.path)])
+        if isinstance(node, AsyncArray):
+            await invalidate_member_checks(transaction, node)
         await original(node, *arguments, ensure_parents=True)
         return True
 
@@ -540,7 +554,11 @@ def _initialize_array(original: Method, array: AsyncArray[Any], *arguments: Any,
     """Give each handle its own Dask keys, because the values change. Dask derives them from its pickled fields."""
     original(array, *arguments, **options)
     if is_conditional(array.store_path):
-        vars(array.store_path)["_epochstore_token"] = uuid.uuid4().hex
+        _renew_dask_token(array)
+
+
+def _renew_dask_token(array: AsyncArray[Any]) -> None:
+    vars(array.store_path)["_epochstore_token"] = uuid.uuid4().hex
 
 
 def _wrap_node_method(owner: object, name: str, wrapper: Method) -> None:

@@ -171,6 +171,7 @@ def format_generation_key(path: str) -> str:
     """Return the key whose version every assignment to an array requires.
 
     Shrinking or deleting the array removes the key, and so does fencing an append.
+    For a group's key, see `_zarr_groups`.
     """
     return f"{INTERNAL_PREFIX}g{path}"
 

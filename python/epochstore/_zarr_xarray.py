@@ -5,6 +5,7 @@ lengths, and every later record at different indexes.
 
 The values become visible with that commit, so it follows Dask's tasks. With `compute=False` it precedes them, because
 xarray promises to store the metadata at once, and programs then fill the records by region writes.
+That commit includes the consolidated shapes, and is the call's last request, so a call that fails has added no record.
 """
 
 from __future__ import annotations
@@ -29,8 +30,16 @@ from epochstore._process import run_cleanup
 from epochstore._zarr_appends import DistributedAppend
 from epochstore._zarr_bounds import METADATA_NAMES
 from epochstore._zarr_calls import set_context
+from epochstore._zarr_groups import commit_group_shapes
 from epochstore._zarr_hooks import Method, wrap_method
-from epochstore._zarr_metadata import AppendedRegion, Resize, append_generation, deferred_resizes, resize_arrays
+from epochstore._zarr_metadata import (
+    AppendedRegion,
+    Resize,
+    ShapeCommit,
+    append_generation,
+    deferred_resizes,
+    resize_arrays,
+)
 from epochstore._zarr_shapes import copy_with_shape
 from epochstore._zarr_transactions import StaleHandleError, retry_conflicts
 from epochstore._zarr_updates import is_conditional
@@ -49,12 +58,12 @@ class _AppendTarget(zarr.Array):  # type: ignore[type-arg]
 class _DeferredAppend(NamedTuple):
     """The append to one group, which `ArrayWriter.sync` performs because it has Dask values."""
 
-    store: Any
+    commit: ShapeCommit
     resizes: list[Resize]
     regions: list[AppendedRegion]
     """The values in memory."""
     writes: list[tuple[Any, _AppendTarget, Any]]
-    """The arguments of `ArrayWriter.add` for Dask values, and for the variables that are not resized."""
+    """The arguments of `ArrayWriter.add` for Dask values."""
 
 
 class _DeferredTargets(list[Any]):
@@ -76,6 +85,7 @@ def _set_variables(
         return
     if store._append_dim is None:
         set_variables(writer)
+        _update_unused_consolidation(store)
     else:
         resizes: list[Resize] = []
         writes: list[tuple[Any, ...]] = []
@@ -86,7 +96,6 @@ def _set_variables(
                 if store._append_dim in variable.dims and target.path not in resized_paths:
                     resizes.append(_defer_initial_length(target, variable.dims.index(store._append_dim)))
         _append_records(store, writer, resizes, writes)
-    _update_unused_consolidation(store)
 
 
 def _defer_initial_length(target: Any, axis: int) -> Resize:
@@ -97,26 +106,30 @@ def _defer_initial_length(target: Any, axis: int) -> Resize:
 
 
 def _append_records(store: Any, writer: Any, resizes: list[Resize], writes: list[tuple[Any, ...]]) -> None:
-    resized_paths, regions, later_writes = {resize.array.path for resize in resizes}, [], []
+    resized_paths, regions, dask_writes = {resize.array.path for resize in resizes}, [], []
     for source, target, region in writes:
-        if target.path in resized_paths and not is_chunked_array(source):
+        if resizes and is_chunked_array(source):
+            dask_writes.append((source, _AppendTarget(target._async_array), region))
+        elif target.path in resized_paths:
             regions.append(AppendedRegion(target._async_array, region, source))
         else:
-            later_writes.append((source, _AppendTarget(target._async_array), region))
-    if any(target.path in resized_paths for _, target, _ in later_writes):
-        writer.targets = _DeferredTargets(writer.targets, _DeferredAppend(store, resizes, regions, later_writes))
+            writer.add(source, _AppendTarget(target._async_array), region)
+    _consolidate_early(store)
+    if not resizes:
         return
-    if resizes:
-        sync(resize_arrays(resizes, regions))
-    for write in later_writes:
-        writer.add(*write)
+    known_names = {*store.array_keys(), *(resize.array.basename for resize in resizes)}
+    check_members = functools.partial(_check_added_arrays, store, resizes, known_names)
+    commit = functools.partial(commit_group_shapes, store.zarr_group._async_group, check_members)
+    if dask_writes:
+        writer.targets = _DeferredTargets(writer.targets, _DeferredAppend(commit, resizes, regions, dask_writes))
+    else:
+        sync(resize_arrays(resizes, regions, commit))
 
 
 @contextlib.contextmanager
 def _open_append(deferred: _DeferredAppend) -> Iterator[None]:
     """Enclose `deferred.writes`, and commit the shapes unless the block raises."""
     append = DistributedAppend(deferred.resizes)
-    known_names = {*deferred.store.array_keys(), *(resize.array.basename for resize in deferred.resizes)}
 
     def abort_writes() -> None:
         # After a failure here, the next change of a shape clears the values.
@@ -132,20 +145,19 @@ def _open_append(deferred: _DeferredAppend) -> Iterator[None]:
             target.generation = append.generations[array.path]
             target[region] = values
         yield
-        sync(append.commit_shapes(functools.partial(_check_added_arrays, deferred, known_names)))
+        sync(append.commit_shapes(deferred.commit))
     except BaseException:
         append.stop_renewal()
         if append.generations:
             run_cleanup(abort_writes)
         raise
     append.stop_renewal()
-    _update_consolidation(deferred.store)
 
 
-async def _check_added_arrays(deferred: _DeferredAppend, known_names: set[str]) -> None:
+async def _check_added_arrays(store: Any, resizes: list[Resize], known_names: set[str]) -> None:
     """Refuse the append if an array outside `known_names` would have another length along its dimension."""
-    group, dimension = deferred.store.zarr_group, deferred.store._append_dim
-    lengths = {_find_length(copy_with_shape(array, shape), dimension) for array, shape, _ in deferred.resizes}
+    group, dimension = store.zarr_group, store._append_dim
+    lengths = {_find_length(copy_with_shape(array, shape), dimension) for array, shape, _ in resizes}
     names = {name async for name in group.store.list_dir(group.path)}
     for name in names.difference(known_names, METADATA_NAMES):
         try:
@@ -164,10 +176,12 @@ def _find_length(array: zarr.AsyncArray[Any], dimension: str) -> int | None:
     return dict(zip(dimensions, array.shape, strict=False)).get(dimension)
 
 
-def _update_consolidation(store: Any) -> None:
+def _consolidate_early(store: Any) -> None:
+    """Replace xarray's own consolidation, which could fail after the commit of the records."""
     if store._consolidate_on_close:
         zarr.consolidate_metadata(store.zarr_group.store, zarr_format=store.zarr_group.metadata.zarr_format)
     _update_unused_consolidation(store)
+    store._consolidate_on_close = False
 
 
 def _update_unused_consolidation(store: Any) -> None:
@@ -186,8 +200,7 @@ def _run_chunked_writes(original: Method, writer: Any, compute: bool = True, *ar
             if compute:
                 stack.enter_context(_open_append(deferred))
             else:
-                sync(resize_arrays(deferred.resizes, deferred.regions))
-                _update_consolidation(deferred.store)
+                sync(resize_arrays(deferred.resizes, deferred.regions, deferred.commit))
             for write in deferred.writes:
                 writer.add(*write)
         return original(writer, compute, *arguments, **options)

@@ -11,17 +11,18 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
 import xarray
 import zarr
+from xarray.backends.zarr import DIMENSION_KEY
 from zarr.core.buffer import cpu
 
 import epochstore
-from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates, _zarr_xarray
+from epochstore import _zarr_metadata, _zarr_shapes, _zarr_transactions, _zarr_updates, _zarr_xarray
 from epochstore.zarr_store import ZarrStore
 from local_pool import wait_until
 from zarr_support import fail_after_deleting_commit
@@ -607,23 +608,72 @@ def test_computed_dask_append_stays_aligned_with_a_later_variable(
     assert xarray.open_zarr(store).drop_vars("b").equals(build_records([1, 2][:expected_length]))
 
 
-def test_variable_added_after_the_check_of_an_append_equals_sequential_local_calls(
-    tmp_path: Path, store: ZarrStore, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_variable_added_after_the_check_of_an_append_is_detected(
+    store: ZarrStore, monkeypatch: pytest.MonkeyPatch, zarr_format: Any, is_lazy: bool
 ) -> None:
+    def add_variable() -> None:
+        options: Any = {"dimension_names": ["time"]} if zarr_format == 3 else {"attributes": {DIMENSION_KEY: ["time"]}}
+        zarr.create_array(store, name="b", data=np.ones(1), zarr_format=zarr_format, **options)
+
     async def check_and_add_variable(*arguments: Any) -> None:
         await check_added_arrays(*arguments)
         # Unlike `to_thread`, this call does not inherit the append's context.
-        await asyncio.get_running_loop().run_in_executor(None, lambda: variable.to_zarr(store, mode="a"))
+        await asyncio.get_running_loop().run_in_executor(None, add_variable)
 
-    check_added_arrays, variable = _zarr_xarray._check_added_arrays, xarray.Dataset({"b": ("time", [1])})
-    build_records([1]).to_zarr(store)
+    check_added_arrays = _zarr_xarray._check_added_arrays
+    build_records([1]).to_zarr(store, zarr_format=zarr_format)
     monkeypatch.setattr(_zarr_xarray, "_check_added_arrays", check_and_add_variable)
-    build_lazy_records([2], np.copy).to_zarr(store, append_dim="time")
-    build_records([1]).to_zarr(tmp_path)
-    variable.to_zarr(tmp_path, mode="a")
-    build_lazy_records([2], np.copy).to_zarr(tmp_path, append_dim="time")
-    for source in (store, tmp_path):
-        assert [zarr.open_array(source, path=name)[:].tolist() for name in "ab"] == [[1, 2], [1]]
+    with pytest.raises(epochstore.ConditionFailedError, match="has added"):
+        (build_lazy_records([2], np.copy) if is_lazy else build_records([2])).to_zarr(store, append_dim="time")
+    assert xarray.open_zarr(store, consolidated=False).sizes == {"time": 1}
+
+
+@pytest.mark.parametrize(
+    ("zarr_format", "is_consolidated", "group"), [(2, True, "g"), (3, True, "g"), (3, False, None)]
+)
+@pytest.mark.parametrize("mode", ["memory", "lazy", "delayed"])
+def test_failed_append_has_added_no_record(
+    store: ZarrStore, zarr_format: int, is_consolidated: bool, group: str | None, mode: str
+) -> None:
+    options: dict[str, Any] = {"zarr_format": zarr_format, "group": group}
+    records = (build_records([2]) if mode == "memory" else build_lazy_records([2], np.copy)).assign(grid=("x", [1]))
+    build_records([1]).assign(grid=("x", [1])).to_zarr(store, **options)
+    options |= {"append_dim": "time", "consolidated": is_consolidated, "compute": mode != "delayed"}
+    for commit_index in itertools.count():
+        expected_times = [1]
+        with (
+            intercept_call(ZarrStore, "_commit_blobs", commit_index, raise_outage),
+            contextlib.suppress(epochstore.UnavailableError),
+        ):
+            records.to_zarr(store, **options)
+            expected_times = [1, 2]
+        for is_read_consolidated in (True, False):
+            dataset = xarray.open_zarr(store, group=group, consolidated=is_read_consolidated)
+            assert dataset["time"].values.tolist() == expected_times
+        if expected_times != [1]:
+            break
+
+
+def test_append_to_another_group_repeats_only_the_commit(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:
+    def append_and_commit(store: ZarrStore, conditions: Any, updates: Any) -> int:
+        if "first/a/zarr.json" in updates and next(commit_indexes) == 0:
+            with concurrent.futures.ThreadPoolExecutor(1) as threads:
+                threads.submit(build_records([3]).to_zarr, store, group="second", append_dim="time").result()
+        return original(store, conditions, updates)
+
+    for group in ("first", "second"):
+        build_records([1]).to_zarr(store, group=group)
+    original, commit_indexes = ZarrStore._commit_blobs, itertools.count()
+    monkeypatch.setattr(ZarrStore, "_commit_blobs", append_and_commit)
+    with mock.patch.object(
+        _zarr_metadata, "_write_appended_regions", wraps=_zarr_metadata._write_appended_regions
+    ) as write:
+        build_records([2]).to_zarr(store, group="first", append_dim="time")
+    assert write.call_count == 2
+    assert xarray.open_zarr(store, group="first").equals(build_records([1, 2]))
+    assert xarray.open_zarr(store, group="second").equals(build_records([1, 3]))
 
 
 def test_assignments_do_not_starve_a_dataset_append(store: ZarrStore, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -308,12 +308,28 @@ def test_reopened_array_has_its_own_dask_keys(run: epochstore.Run, is_url: bool,
     assert (open_array() - old).compute().tolist() == [1]
 
 
+@pytest.mark.parametrize("operation", ["assignment", "selection", "resize", "append"])
+def test_written_handle_gets_new_dask_keys(run: epochstore.Run, operation: str) -> None:
+    array = open_group(run).create_array("a", data=np.ones(1, "i4"))
+    old = dask.array.from_zarr(array).persist()
+    assert dask.array.from_zarr(array).name == old.name
+    if operation == "assignment":
+        array[:] = 0
+    elif operation == "selection":
+        array.vindex[[0]] = 0
+    else:
+        array.resize(0)
+        array.resize(1) if operation == "resize" else array.append([0])
+    assert (dask.array.from_zarr(array) - old).compute().tolist() == [-1]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-handle-keeps-dask-keys.md")
 @pytest.mark.parametrize("is_local", [False, True])
-def test_written_handle_keeps_its_dask_keys_as_in_a_local_store(
+def test_write_through_another_handle_changes_the_dask_keys(
     run: epochstore.Run, tmp_path: Path, is_local: bool
 ) -> None:
-    array = (zarr.open_group(tmp_path) if is_local else open_group(run)).create_array("a", shape=(1,), dtype="i4")
-    array[:] = 1
+    group = zarr.open_group(tmp_path) if is_local else open_group(run)
+    array = group.create_array("a", data=np.ones(1, "i4"))
     old = dask.array.from_zarr(array).persist()
-    array[:] = 2
-    assert (dask.array.from_zarr(array) - old).compute().tolist() == [0]
+    zarr.open_array(group.store, path="a")[:] = 2
+    assert (dask.array.from_zarr(array) - old).compute().tolist() == [1]

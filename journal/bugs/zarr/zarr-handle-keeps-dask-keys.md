@@ -1,9 +1,12 @@
-# A Zarr handle keeps its Dask keys after a write (external)
+# A Zarr handle kept its Dask keys after a write
 
 **Found** by a model, in a test. After `old = from_zarr(z).persist()` and a write to `z`, `from_zarr(z) - old` was 0. A local Zarr directory gives the same result.
 
-**Cause.** The handle's [token](zarr-url-dask-keys.md) is chosen only when the array is opened.
+**Cause.** The handle's [token](zarr-url-dask-keys.md) was chosen only when the array is opened.
 
-**External.** No fix was tried. A new token at each tokenization would make Dask's tokens of one object nondeterministic. Open the array again.
+**Fix.** An assignment, an append and a resize give their handle a new token.
 
-**Test.** `test_written_handle_keeps_its_dask_keys_as_in_a_local_store`.
+**Still external.** A write through another handle, or through a worker's copy of this one, changes no token. An array has no version that covers its chunks,
+and a new token at each tokenization would make the tokens of one object nondeterministic. Neither was tried. Open the array again.
+
+**Tests.** `test_written_handle_gets_new_dask_keys`, and the expected failure `test_write_through_another_handle_changes_the_dask_keys`.
