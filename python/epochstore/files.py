@@ -48,6 +48,7 @@ from epochstore._zarr_calls import (
     guard_write,
     record_version,
 )
+from epochstore._zarr_copies import check_copied_arrays
 from epochstore.container import Container
 from epochstore.errors import (
     EpochReclaimedError,
@@ -454,10 +455,11 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         on_error: str | None = None,
         **options: Any,
     ) -> None:
-        # By default, fsspec's recursive copy succeeds without the sources that are missing.
-        paths = _expand_copies(self, path1, self, path2, recursive, maxdepth)
-        options["_find_sources"] = functools.cache(lambda: set(self.expand_path(paths[0], recursive, maxdepth)))
-        super().copy(*paths, recursive, maxdepth, on_error or "raise", **options)
+        with check_copied_arrays(self, path1, recursive, maxdepth):
+            paths = _expand_copies(self, path1, self, path2, recursive, maxdepth)
+            options["_find_sources"] = functools.cache(lambda: set(self.expand_path(paths[0], recursive, maxdepth)))
+            # By default, fsspec's recursive copy succeeds without the sources that are missing.
+            super().copy(*paths, recursive, maxdepth, on_error or "raise", **options)
 
     def get(
         self,
@@ -468,8 +470,9 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        paths = _expand_copies(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
-        super().get(*paths, recursive, callback, maxdepth, **options)
+        with check_copied_arrays(self, rpath, recursive, maxdepth):
+            paths = _expand_copies(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
+            super().get(*paths, recursive, callback, maxdepth, **options)
 
     def put(
         self,

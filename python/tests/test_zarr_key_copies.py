@@ -240,18 +240,41 @@ def test_copy_of_keys_cannot_replace_the_document_that_hides_chunks(source: Any)
     assert zarr.open_array(source, path="g/a").shape == INNER_SHAPE
 
 
-def test_file_copy_without_the_flag_keeps_outer_elements_as_a_local_shrink_does(
-    run: epochstore.Run, tmp_path: Path
+def test_copy_of_a_document_and_a_boundary_chunk_is_refused(run: epochstore.Run, tmp_path: Path) -> None:
+    interrupt_shrink(open_url_store(run, "data.zarr"))
+    for copy_files in (FileSystem(run).get, FileSystem(run).copy):
+        with pytest.raises(epochstore.InvalidArgumentError, match="unfinished append or resize"):
+            copy_files(["data.zarr/g/a/zarr.json", "data.zarr/g/a/c/2/1"], [str(tmp_path / name) for name in "ab"])
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_copy_during_an_append_is_refused(run: epochstore.Run, layout: str) -> None:
+    def append_and_copy(source: str, target: str, **options: Any) -> None:
+        if array.shape == INNER_SHAPE:
+            array.append(np.ones_like(VALUES[INNER_REGION]))
+        copy_file(source, target, **options)
+
+    array, file_system = create_array(open_url_store(run, "data.zarr"), VALUES[INNER_REGION], layout), FileSystem(run)
+    copy_file = file_system.cp_file
+    with mock.patch.object(file_system, "cp_file", append_and_copy), pytest.raises(OSError, match="during the copy"):
+        file_system.copy("data.zarr", "copy.zarr", recursive=True)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
+@pytest.mark.parametrize("source", ["local", "shrink", "append"])
+def test_separately_copied_boundary_chunk_has_no_outer_elements(
+    run: epochstore.Run, tmp_path: Path, source: str
 ) -> None:
     """A reader of the array opens the same two files, and must not fail beside a live append."""
-    names, file_system = ["g/a/zarr.json", "g/a/c/2/1"], FileSystem(run)
-    interrupt_shrink(open_url_store(run, "data.zarr"))
-    create_array(tmp_path / "local", VALUES, "chunks").resize(INNER_SHAPE)
-    file_system.get([f"data.zarr/{name}" for name in names], [str(tmp_path / "copy" / name) for name in names])
-    for directory_name in ("local", "copy"):
-        array = zarr.open_array(tmp_path / directory_name, path="g/a")
-        array.resize(OUTER_SHAPE)
-        assert array[5, 3] == VALUES[5, 3]
+    if source == "local":
+        create_array(tmp_path, VALUES, "chunks").resize(INNER_SHAPE)
+    else:
+        (interrupt_shrink if source == "shrink" else start_append)(open_url_store(run, "data.zarr"))
+        for name in ("g/a/zarr.json", "g/a/c/2/1"):
+            FileSystem(run).get(f"data.zarr/{name}", str(tmp_path / name))
+    array = zarr.open_array(tmp_path, path="g/a")
+    array.resize(OUTER_SHAPE)
+    assert array[5, 3] == EXPECTED_VALUES[5, 3]
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)

@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
-use crate::unfinished_resize::{ARRAY_DOCUMENT_NAMES, REMEDY, RESIZE_FLAG_NAME};
+use crate::unfinished_resize::{ARRAY_DOCUMENT_NAMES, REMEDY};
 use crate::{FileSystem, Node, NodeKind, Result};
 
 /// NumPy's 64 dimensions, and the prefix `c`.
@@ -90,17 +90,17 @@ fn find_array_candidates(entries: impl Iterator<Item = (Node, impl AsRef<[u8]>)>
 }
 
 impl FileSystem {
-    /// Fails for a chunk outside the shape of a flagged array. `entries` yields the (directory, name) of the file and
+    /// Fails for a chunk outside the shape of an unfinished resize. `entries` yields the (directory, name) of the file and
     /// then of its ancestors. A name that can be a chunk key costs one request, and any other name none.
     pub async fn check_outer_chunk(&self, entries: impl Iterator<Item = (Node, impl AsRef<[u8]>)>) -> Result<()> {
         let candidates = find_array_candidates(entries);
         if candidates.is_empty() {
             return Ok(());
         }
-        let flag_names = Vec::from_iter(candidates.iter().map(|(directory, _)| (*directory, RESIZE_FLAG_NAME)));
-        let flags = self.look_up_entries(&flag_names).await?;
-        for ((directory, key), flag) in candidates.iter().zip(flags) {
-            if flag.is_some() && self.retry_conflicts(|| self.is_outside_stored_shape(*directory, key)).await? {
+        let directories = Vec::from_iter(candidates.iter().map(|(directory, _)| *directory));
+        let unfinished_resizes = self.find_unfinished_resizes(&directories).await?;
+        for ((directory, key), is_unfinished) in candidates.iter().zip(unfinished_resizes) {
+            if is_unfinished && self.retry_conflicts(|| self.is_outside_stored_shape(*directory, key)).await? {
                 return Err(reject_argument(format!("chunk {} cannot be opened or copied: {REMEDY}", quote_name(key))));
             }
         }

@@ -30,12 +30,20 @@ impl FileSystem {
         if !is_write || !ARRAY_DOCUMENT_NAMES.contains(&name) {
             return Ok(());
         }
-        // A copy within the container has only the flag, and releases up to 0.5.0 stored only the marker.
-        let flag_key = directory.locate_name(RESIZE_FLAG_NAME).build_key(RESIZE_FLAG_NAME);
-        let values = self.read_values(&[flag_key, directory.build_marker_key(SHAPE_MARKER_AKEY)]).await?.value;
-        if values.iter().any(Option::is_some) {
+        if self.find_unfinished_resizes(&[directory]).await?.contains(&true) {
             return Err(reject_argument(format!("{} cannot be changed: {REMEDY}", quote_name(name))));
         }
         Ok(())
+    }
+
+    /// Returns whether each of `directories` is an array with an unfinished append or resize.
+    pub(crate) async fn find_unfinished_resizes(&self, directories: &[Node]) -> Result<Vec<bool>> {
+        // A copy within the container has only the flag, and releases up to 0.5.0 stored only the marker.
+        let keys = Vec::from_iter(directories.iter().flat_map(|directory| {
+            let flag_key = directory.locate_name(RESIZE_FLAG_NAME).build_key(RESIZE_FLAG_NAME);
+            [flag_key, directory.build_marker_key(SHAPE_MARKER_AKEY)]
+        }));
+        let values = self.read_values(&keys).await?.value;
+        Ok(values.chunks(2).map(|pair| pair.iter().any(Option::is_some)).collect())
     }
 }

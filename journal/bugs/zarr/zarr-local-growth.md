@@ -20,7 +20,9 @@ Other file names cost a comparison; a write of a document costs one more read.
 - The local store's order shows fill values to a mount's readers during an append, and gives up atomic resizes.
 - Refusing the directory's listing would leave the array out of a backup, and stop `rm -r` and `du`.
 
-**Limit.** An array that 0.5.0 left unfinished has no flag, so only its growth on a mount is refused. The changelog has the upgrade step.
+**Arrays of 0.5.0** have the marker without the flag, and a model's test downloaded one whose growth showed 399 truncated values. The check of outer chunks below
+now looks up the marker too, and `FileSystem.get` and `copy` refuse a document with its chunks beside either. A mount still copies such an array if it has only
+boundary chunks, because refusing its document would refuse readers of stored data. The changelog has the upgrade step.
 
 **Copies of keys** never opened the flag: a URL's listing omits it, and a `ZarrStore` has none. (`cp -r ARRAY/*` missed it too, while its name began with a dot.)
 Now a store shows the keys as they will be after the clearing. It hides outer chunks from reads and listings, and encodes a boundary chunk again without its outer elements.
@@ -40,7 +42,11 @@ in one request that is concurrent with the open. It parses the document only bes
 A mount takes the ancestors from its last lookups. `FileSystem.copy` reads such a chunk as the URL's store does, if the flag is among its sources.
 A mount's reader that opened the array before a shrink gets `EINVAL` for the truncated chunks until they are deleted.
 
-**Not covered.** A copy that excludes the flag still has the outer elements of boundary chunks. That is external, because it opens them as a reader does. A copy that overlaps
-the commit of a shape can pair the old document with new chunks, as in any store; copy from a snapshot.
+**Copies that overlap a resize.** A model's test downloaded the old chunks with the new document: after an append, the copy had four fill values that the array never had.
+`FileSystem.get` and `copy` now read the versions of the arrays' documents before they list the chunks, and fail with `ESTALE` if one differs at the end. That costs a second listing,
+and also refuses a copy during a change of attributes. Comparing only the shapes would miss a shrink and a growth, and comparing with an epoch would depend on the writers' clocks.
 
-**Tests.** `zarr_local_growth_after_killed_resize`, `test_zarr_key_copies.py`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
+**Not covered.** Separate calls, or a copy from a mount, that exclude the flag still copy the outer elements of boundary chunks, and such a copy can overlap the commit of a shape.
+That is external, because it opens each file as a reader does; copy from a snapshot. An append that begins and is reverted within one call changes no document, so the call can copy its boundary values.
+
+**Tests.** `zarr_local_growth_after_killed_resize`, `upgraded_zarr_copy_shows_truncated_values`, `zarr_download_mixes_shapes`, `test_zarr_key_copies.py`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
