@@ -32,6 +32,8 @@ from epochstore.transfer import Part
 BLOCK_BYTES = 32 << 20
 _SEGMENT_COUNT_MAX = 16384
 _DATA_NAME = "data"
+# `_open_directory` raises `EINVAL` for a missing data file.
+_REMOVAL_ERROR_NUMBERS = (errno.ENOENT, errno.EEXIST, errno.ESTALE, errno.EINVAL)
 
 
 class ExportState(NamedTuple):
@@ -75,9 +77,9 @@ class SegmentedExport:
                     return ExportState(self._segment_count, missing_count, self._written_bytes)
                 if not missing_count:
                     self._publish_file(directory)
-        except OSError:
-            # Another part may have published the file, and removed the directory.
-            if not self._is_published():
+        except OSError as error:
+            # Another part may have published the file, and removed the directory. That explains no failed sync.
+            if error.errno not in _REMOVAL_ERROR_NUMBERS or not self._is_published():
                 raise
         self._remove_directory(directory)
         return ExportState(self._segment_count, 0, self._written_bytes)

@@ -6,6 +6,7 @@ The package's own methods change data. They quantize, scale or encode values acc
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import json
 import os
@@ -78,12 +79,24 @@ def _build_string_array(texts: Sequence[str | None]) -> Any:
     return _build_c_array(c_char_p, [None if text is None else encode_text(text) for text in texts])
 
 
+def _find_descriptor(path: str) -> int:
+    """Return the descriptor with which the library has opened `path`."""
+    status = os.stat(path)
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        # The listing's own descriptor is closed.
+        with contextlib.suppress(OSError):
+            if os.path.samestat(os.fstat(descriptor), status):
+                return descriptor
+    raise Error(f"the NetCDF library has no descriptor of {path}, so its writes cannot be synced")
+
+
 class FileWriter:
     """A new file. After an error it stays open until the worker exits, because closing it can crash the library."""
 
     def __init__(self, path: str, tree: Tree) -> None:
         """Write the header of `tree`, whose arrays have NetCDF types and whose names are legal."""
         self._file_id = _create_id("nc_create", os.fsencode(path), _CREATION_MODES[tree.data_model or "NETCDF4"])
+        self._descriptor = _find_descriptor(path) if tree.is_classic() else None
         self._group_ids = {"": self._file_id}
         self._dimension_ids: dict[str, int] = {}
         self._unlimited_paths: set[str] = set()
@@ -117,7 +130,18 @@ class FileWriter:
             _call_library("nc_redef", self._file_id)
         for address, alias in self._fill_value_aliases:
             _call_library("nc_rename_att", *address, alias.encode(), FILL_VALUE_ATTRIBUTE.encode())
-        _call_library("nc_close", self._file_id)
+        if self._descriptor is None:
+            _call_library("nc_close", self._file_id)
+            return
+        # The library ignores a failed `close` of a classic file, and NFS reports a lost write only once.
+        if self._fill_value_aliases:
+            _call_library("nc_enddef", self._file_id)
+        _call_library("nc_sync", self._file_id)
+        os.fsync(self._descriptor)
+        # `nc_close` may write padding.
+        with open(os.dup(self._descriptor), "rb", buffering=0) as duplicate:
+            _call_library("nc_close", self._file_id)
+            os.fsync(duplicate)
 
     def _define_group(self, path: str, group: Group) -> None:
         if path:

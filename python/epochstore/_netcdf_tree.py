@@ -20,7 +20,7 @@ RawAttribute: TypeAlias = bytes | list[str | None] | NDArray[Any]
 Block: TypeAlias = tuple[Any, ...]
 """One slice per dimension, with its start and stop."""
 
-FileVersion: TypeAlias = tuple[int, int, int, tuple[int, ...]]
+FileVersion: TypeAlias = tuple[int, int, int, int, tuple[int, ...]]
 """A file's inode number, size, modification time and the checksums of its parts."""
 
 # Each thread has a buffer of this size.
@@ -137,7 +137,8 @@ def read_descriptor_version(descriptor: int) -> FileVersion:
     bounds = [len(offsets) * index // _CHECKSUM_THREAD_COUNT for index in range(_CHECKSUM_THREAD_COUNT + 1)]
     with ThreadPoolExecutor(_CHECKSUM_THREAD_COUNT) as threads:
         checksums = threads.map(compute_checksum, [offsets[first:stop] for first, stop in itertools.pairwise(bounds)])
-    return status.st_ino, status.st_size, status.st_mtime_ns, tuple(checksums)
+    # A writer can restore the modification time, but not the status change time.
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns, tuple(checksums)
 
 
 def list_members(dtype: np.dtype[Any]) -> list[Member]:

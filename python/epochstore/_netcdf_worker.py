@@ -77,6 +77,9 @@ class Worker:
 
 def serve_calls() -> None:
     """The main function of a worker."""
+    # A batch system signals all processes of a job. This one must outlive its parent to remove the temporary directory.
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
     # The libraries print diagnostics to standard output.
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(os.open(os.devnull, os.O_WRONLY), 1)

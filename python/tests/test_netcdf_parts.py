@@ -181,6 +181,8 @@ def test_repetition_finishes_after_any_failed_call(run: epochstore.Run, path: Pa
                 export_cdf5(checkpoint, path, worker_count=1)
             except OSError as error:
                 assert error.strerror == "injected"
+            else:
+                assert patched.call_count < failing_count, "the export has hidden the failure"
         is_complete = patched.call_count < failing_count
         assert export_cdf5(checkpoint, path).is_complete
         check_file(path)
