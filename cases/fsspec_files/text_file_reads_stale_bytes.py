@@ -1,4 +1,4 @@
-"""A text file returns its buffered line after an overwrite, in the pool as with the built-in `open` of a local file.
+"""A text file must return the new line after an overwrite. It returns the buffered one, like the built-in `open`.
 
 The control opens both as unbuffered binary files, which must return the new line (FS2).
 """
@@ -18,9 +18,9 @@ def read_overwritten_line(open_file):
 
 
 def check_behaviour(pool):
-    lines = [*map(read_overwritten_line, [FileSystem(pool.open_run()).open, open])]
-    assert_equal(lines, [b"new\n" if IS_CONTROL else "old\n"] * 2, "second line in the pool and in the local file")
-    return "the pool and the local file return the same line"
+    line, local_line = map(read_overwritten_line, [FileSystem(pool.open_run()).open, open])
+    assert_equal(line, b"new\n" if IS_CONTROL else "new\n", f"second line (in a local file: {local_line!r})")
+    return "the file returns the new line"
 
 
 if __name__ == "__main__":

@@ -4,18 +4,26 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import os
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    LocalTempFile,
+    SimpleCacheFileSystem,
+    WholeFileCacheFileSystem,
+)
 from fsspec.utils import tokenize
 
 from epochstore._open_files import CachedFile
 from epochstore.errors import InvalidArgumentError
 
 _VERSION_SEPARATOR = "@"
+_STAGED_SUFFIX = ".epochstore-staged-"
 
 
 def find_tree(file_system: object) -> tuple[Any, list[object]]:
@@ -66,12 +74,42 @@ def _check_mode(cache: WholeFileCacheFileSystem, mode: str) -> None:
         )
 
 
+class _StagedCacheFile(LocalTempFile):  # type: ignore[misc]
+    """Replaces the local copy only after its upload. fsspec writes that copy, which a read's download overwrites."""
+
+    fn: str
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), super().__reduce__()[1]
+
+    def commit(self) -> None:
+        super().commit()
+        if (cached_path := self.fn.partition(_STAGED_SUFFIX)[0]) != self.fn:
+            os.replace(self.fn, cached_path)
+            self.fn = cached_path
+
+
+def _needs_staging(cache: WholeFileCacheFileSystem, mode: str) -> bool:
+    """`simplecache::` downloads no file that has a local copy."""
+    return "w" in mode and not isinstance(cache, SimpleCacheFileSystem) and find_tree(cache)[0] is not None
+
+
+def _open_staged_file(cache: WholeFileCacheFileSystem, path: str, mode: str, options: dict[str, Any]) -> Any:
+    cache._mkcache()
+    staged_path = os.path.join(cache.storage[-1], f"{cache._mapper(path)}{_STAGED_SUFFIX}{uuid.uuid4().hex}")
+    # `AbstractFileSystem.open` adds these, and the upload receives the others.
+    upload_options = {name: options[name] for name in options.keys() - {"autocommit", "block_size", "cache_options"}}
+    return _StagedCacheFile(cache.fs, path, staged_path, mode, **upload_options)
+
+
 def _wrap_exclusive_open(owner: type[WholeFileCacheFileSystem]) -> None:
     """Make mode "x" bypass the cache. fsspec creates only the local copy exclusively, and its upload overwrites."""
     original = owner._open
 
     def open_file(cache: WholeFileCacheFileSystem, path: str, mode: str = "rb", **options: Any) -> Any:
         _check_mode(cache, mode)
+        if _needs_staging(cache, mode):
+            return _open_staged_file(cache, cache._strip_protocol(path), mode, options)
         if "x" not in mode or find_tree(cache)[0] is None:
             return original(cache, path, mode, **options)
         if cache._intrans:
@@ -86,6 +124,8 @@ def _wrap_exclusive_open(owner: type[WholeFileCacheFileSystem]) -> None:
 
 def _open_many(cache: WholeFileCacheFileSystem, open_files: Any, **options: Any) -> Any:
     _check_mode(cache, open_files.mode)
+    if _needs_staging(cache, open_files.mode):
+        return [_open_staged_file(cache, file.path, open_files.mode, options) for file in open_files]
     if "x" not in open_files.mode or find_tree(cache)[0] is None:
         return _open_many_original(cache, open_files, **options)
     raise InvalidArgumentError(f"open_files through a cache does not support mode={open_files.mode!r}; use fsspec.open")

@@ -25,6 +25,7 @@ from fsspec.spec import AbstractBufferedFile
 from epochstore import _native
 from epochstore._arguments import check_integer
 from epochstore._process import fail_exit
+from epochstore._stream_trailers import TrailerTest, select_trailer_test
 from epochstore._zarr_calls import guard_write
 from epochstore.errors import Error, InvalidArgumentError, OutcomeUnknownError
 
@@ -80,6 +81,7 @@ class File(io.RawIOBase):
     # Whether a flush has raised a failure, and no write has returned since.
     _has_failed_flush = False
     _last_write_end = 0
+    _trailer_test: TrailerTest | None = None
 
     def __init__(
         self, file_system: FileSystem, path: str, mode: str, position: int = 0, inode_number: int | None = None
@@ -198,6 +200,8 @@ class File(io.RawIOBase):
     @_serialize_calls
     def write(self, data: Any) -> int:
         is_rewrite = self._position < self._last_write_end
+        if not self._last_write_end:
+            self._trailer_test = select_trailer_test(data)
         try:
             byte_count = self._queue_write(data)
         except Error as error:
@@ -210,6 +214,8 @@ class File(io.RawIOBase):
                 self.flush()
         elif is_rewrite and isinstance(data, bytes) and data.startswith(_ZIP_MEMBER_SIGNATURE):
             # Closing a zip member rewrites its header, and relies on a seek to flush. HDF5 seeks too often for that.
+            self.flush()
+        elif self._trailer_test and isinstance(data, bytes) and self._trailer_test(data):
             self.flush()
         return byte_count
 

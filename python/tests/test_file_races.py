@@ -3,14 +3,18 @@
 from __future__ import annotations
 
 import concurrent.futures
+import itertools
+import random
 import threading
 import time
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import fsspec
 import pytest
 from fsspec.callbacks import Callback
+from fsspec.core import OpenFile, OpenFiles
 
 import epochstore
 from epochstore._open_files import _LINE_BUFFER_LIFETIME_SECONDS
@@ -134,8 +138,9 @@ def test_staged_file_is_in_the_shard_of_its_target(run: epochstore.Run) -> None:
             assert epochstore._native.FileSystem.is_same_shard(name.encode(), file.path.rpartition("/")[2].encode())
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fsspec/fsspec-text-buffer.md")
 @pytest.mark.parametrize("is_local", [False, True])
-def test_running_loop_reads_ahead_like_a_local_file(
+def test_running_loop_sees_an_overwrite(
     run: epochstore.Run, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, is_local: bool
 ) -> None:
     monkeypatch.setattr("epochstore._open_files._LINE_BUFFER_LIFETIME_SECONDS", 3600)
@@ -146,7 +151,7 @@ def test_running_loop_reads_ahead_like_a_local_file(
         assert next(lines := iter(reader)) == b"a\n"
         with open_file(path, "r+b") as writer:
             writer.write(b"b\nb\n")
-        assert next(lines) == b"a\n"
+        assert next(lines) == b"b\n"
 
 
 @pytest.mark.parametrize("is_loop", [False, True])
@@ -213,23 +218,85 @@ def test_update_through_a_cache_is_refused(run: epochstore.Run, protocol: str, m
     assert not tree.exists("missing")
 
 
-@pytest.mark.parametrize("is_local", [False, True])
-def test_cached_read_undoes_an_open_write_as_on_a_local_file(
-    run: epochstore.Run, tmp_path: Path, is_local: bool
-) -> None:
-    tree, path = fsspec.filesystem("file") if is_local else FileSystem(run), str(tmp_path / "file")
-    cache = fsspec.filesystem("filecache", fs=tree, skip_instance_cache=True)
+@pytest.mark.parametrize("is_list", [False, True])
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_cached_read_keeps_an_open_write(run: epochstore.Run, tmp_path: Path, is_list: bool, is_cached: bool) -> None:
+    tree, path = FileSystem(run), "/file"
+    cache = fsspec.filesystem("filecache", fs=tree, cache_storage=str(tmp_path), skip_instance_cache=True)
     tree.pipe(path, b"old")
-    with cache.open(path, "wb") as file:
+    if is_cached:
+        cache.cat(path)
+    with OpenFiles([OpenFile(cache, path, "wb")], mode="wb", fs=cache) if is_list else cache.open(path, "wb") as opened:
+        file = opened[0] if is_list else opened
         file.write(b"new")
         file.flush()
         with cache.open(path) as reader:
-            reader.read()
-    assert tree.cat(path) == b"old"
+            assert reader.read() == b"old"
+    assert (tree.cat(path), cache.cat(path)) == (b"new", b"new")
+    assert not [*tmp_path.rglob("*staged*")]
 
 
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+@pytest.mark.parametrize("size", [None, 7, 5000])
+def test_text_read_can_be_repeated_after_any_failure(run: epochstore.Run, encoding: str, size: int | None) -> None:
+    def read_or_fail(buffer: Any) -> int:
+        if next(call_indexes) % 11 == 10:
+            raise epochstore.UnavailableError("injected")
+        return int(read_into(buffer))
+
+    tree, text = FileSystem(run), "".join(f"{index}\xe9\r\n" for index in range(30_000))
+    tree.pipe("file", text.encode(encoding))
+    parts: list[str] = []
+    call_indexes, failure_count = itertools.count(), 0
+    with tree.open("file", "r", encoding=encoding) as file:
+        read_into, file.buffer.readinto = file.buffer.readinto, read_or_fail
+        while failure_count < 100 and parts[-1:] != [""]:
+            try:
+                parts.append(next(file, "") if size is None else file.read(size))
+            except epochstore.UnavailableError:
+                failure_count += 1
+    assert failure_count > 0
+    assert "".join(parts) == text.replace("\r", "")
+
+
+@pytest.mark.parametrize(("encoding", "cause"), [("utf-16", "is none of"), ("utf-8", "has changed")])
+def test_text_read_is_refused_if_its_position_is_lost(run: epochstore.Run, encoding: str, cause: str) -> None:
+    tree = FileSystem(run)
+    tree.pipe("file", "one\ntw".encode(encoding))
+    with tree.open("file", "r", encoding=encoding) as file:
+        assert file.readline() == "one\n"
+        failure = mock.patch.object(file.buffer, "readinto", side_effect=epochstore.UnavailableError("injected"))
+        with failure, pytest.raises(epochstore.UnavailableError):
+            file.readline()
+        with tree.open("file", "r+b") as writer:
+            writer.write("1\ntwo\n".encode(encoding))
+        with pytest.raises(epochstore.InvalidArgumentError, match=cause):
+            file.readline()
+        file.seek(0)
+        assert file.read() == "1\ntwo\n"
+
+
+def test_read_of_a_detached_text_file_is_refused(run: epochstore.Run) -> None:
+    FileSystem(run).pipe("file", b"a")
+    file = FileSystem(run).open("file", "r")
+    with file.detach(), pytest.raises(ValueError, match="detached"):
+        file.read()
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz"])
+def test_close_of_a_compressor_syncs_the_file(run: epochstore.Run, compression: str) -> None:
+    """The lengths vary the padding of a bzip2 stream."""
+    for length in range(0, 400, 17):
+        open_file = OpenFile(FileSystem(run), "file", "wb", compression)
+        with open_file as stream:
+            stream.write(random.Random(length).randbytes(length))
+            stream.close()
+            assert not open_file.fobjects[0]._has_unreported_writes
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fsspec/fsspec-shared-text-file.md")
 @pytest.mark.parametrize("is_local", [False, True])
-def test_threads_lose_cached_text_lines_as_on_a_local_file(run: epochstore.Run, tmp_path: Path, is_local: bool) -> None:
+def test_threads_read_each_cached_text_line_once(run: epochstore.Run, tmp_path: Path, is_local: bool) -> None:
     def refill_after_other_thread(byte_count: int) -> Any:
         del reader.buffer.read1, reader.buffer.read
         with concurrent.futures.ThreadPoolExecutor(1) as threads:
@@ -242,8 +309,8 @@ def test_threads_lose_cached_text_lines_as_on_a_local_file(run: epochstore.Run, 
     with path.open() if is_local else tree.open(str(path), "r", cache_type="readahead") as reader:
         vars(reader.buffer).update(read=refill_after_other_thread, read1=refill_after_other_thread)
         lines.extend([*reader])
-    # The second refill has replaced the other thread's 8 KiB of decoded text.
-    assert [*map(int, lines)] == [0, *range(1024, 4096)]
+    # The second refill replaces the other thread's 8 KiB of decoded text.
+    assert sorted(map(int, lines)) == [*range(4096)]
 
 
 @pytest.mark.parametrize("is_url", [False, True])

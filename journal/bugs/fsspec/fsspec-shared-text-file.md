@@ -7,7 +7,7 @@
 **Fix.** `FileSystem.open` and `fsspec.open` return a subclass whose reads hold the binary file's lock. Compressed and cached files keep fsspec's wrapper.
 
 **External** for those files, as a model showed with `cache_type`. They have no such lock, and no fix was tried.
-A file of the built-in `open` lost a line in 4 of 10 trials. `test_threads_lose_cached_text_lines_as_on_a_local_file` forces one interleaving on both, and they lose the same lines.
+A file of the built-in `open` lost a line in 4 of 10 trials. `test_threads_read_each_cached_text_line_once` forces one interleaving on both, and they lose the same lines.
 
 **Cost.** Three Python calls per line.
 

@@ -9,4 +9,4 @@
 **Tried and undone.** One read per line took 140 times the processor time of text mode, which is the bug of the earlier case
 `fsspec_binary_lines`. Validating the buffer also takes a request per line, so no fix passes that case. A loop over a local file reads ahead too.
 
-**Test.** `test_running_loop_reads_ahead_like_a_local_file` shows the same result with the built-in `open`.
+**Test.** `test_running_loop_sees_an_overwrite` shows the same result with the built-in `open`.
