@@ -7,9 +7,11 @@ import urllib.parse
 from collections.abc import Iterable
 from typing import Any, TypeAlias
 
+import numpy as np
 import xarray
 from xarray.backends import BackendEntrypoint
 
+from epochstore._arguments import check_step
 from epochstore._xarray_checkpoint import DecodedGroup, decode_groups
 from epochstore._xarray_dask import RunVariable
 from epochstore._xarray_leases import DatasetLeases, GroupCloser, VariableLeases, open_steps
@@ -115,6 +117,9 @@ def _open_groups(
 ) -> dict[str, xarray.Dataset]:
     if _is_url(source):
         (source, step), pool = _resolve_url(str(source), pool, step), None
+    if getattr(step, "ndim", None) == 0:
+        # An array without dimensions is an `Iterable` whose iteration raises.
+        step = check_step(np.asarray(step).item())
     is_stacked = False
     if isinstance(source, Checkpoint) and step is None and pool is None:
         checkpoints = [source.protect()]

@@ -35,7 +35,14 @@ pub async fn run_command(context: &Context, arguments: &Arguments) -> Result<()>
     let open_checkpoint = async |choice: &Choice| -> Result<CheckpointReader> {
         Ok(Run::new(context.open_container(&choice.container).await?).open_checkpoint(choice.get_selector()).await?)
     };
-    let (first, second) = (open_checkpoint(choice).await?, open_checkpoint(&other).await?);
+    let first = open_checkpoint(choice).await?;
+    let second = match open_checkpoint(&other).await {
+        Ok(second) => second,
+        Err(error) => {
+            first.close().await;
+            return Err(error);
+        }
+    };
     if choice.container == other.container && first.get_id() == second.get_id() {
         tokio::join!(first.close(), second.close());
         bail!(
