@@ -1,4 +1,4 @@
-"""Zarr's local store loses one of two concurrent writes to a chunk, on a mount as in a local directory.
+"""Two concurrent writes to a chunk must both be stored. Zarr's local store loses one, on a mount as in a local directory.
 
 One write runs between the other's read and its replacement of the chunk. In the control each element is a chunk.
 """
@@ -26,9 +26,9 @@ def write_concurrently(path):
 
 def check_behaviour(pool):
     with mount_container(pool, "mount") as mount:
-        results = [*map(write_concurrently, [str(mount / "field.zarr"), "local.zarr"])]
-    assert_equal(results, [[1, 1] if IS_CONTROL else [1, 0]] * 2, "elements on the mount and in the local directory")
-    return "the mount and the local directory store the same elements"
+        elements, local_elements = map(write_concurrently, [str(mount / "field.zarr"), "local.zarr"])
+    assert_equal(elements, [1, 1], f"elements on the mount (in a local directory: {local_elements})")
+    return "both writes are stored"
 
 
 if __name__ == "__main__":

@@ -39,13 +39,9 @@ def list_errors() -> Iterator[str]:
     case_paths, rows = find_cases(CASES_DIRECTORY), read_table(CASES_DIRECTORY / "expected_failures.tsv")
     case_counts = Counter(path.stem for path in case_paths)
     source_paths = [*ROOT_DIRECTORY.glob("python/tests/**/*.py"), *ROOT_DIRECTORY.glob("crates/**/*.rs")]
-    expected_names, markdown = {row["case"] for row in rows}, (ROOT_DIRECTORY / "docs/known-issues.md").read_text()
-    own_names = list_documented_tests(markdown.partition("## External causes")[0])
-    # The case of an external cause may pass, by showing the same result without the store.
-    comparison_names = case_counts.keys() - own_names - expected_names
     yield from compare_known_issues(
-        list_documented_tests(markdown) - comparison_names,
-        expected_names,
+        list_documented_tests((ROOT_DIRECTORY / "docs/known-issues.md").read_text()),
+        {row["case"] for row in rows},
         case_counts,
         {name for path in source_paths for name in re.findall(r"\b(?:def|fn) (\w+)", path.read_text())},
     )
