@@ -21,8 +21,8 @@ Every call is still a FUSE request, which sets the rate of short ones.
 The first queued mount had three faults, whose cases now also run with this option.
 
 - One failure made a file unwritable while any process had it open. A failed queue now stays with the descriptors that were open for writing.
-- gfortran ignores `close`, so a full pool went unnoticed. After a lost write, writes are commits until one succeeds. The first loss can still go unnoticed, as on NFS.
-- Such a program then renames its incomplete file over the last good one. The mount remembers the file, and refuses that.
+- gfortran ignores `close`, so a full pool went unnoticed. After a lost write, writes are commits until one succeeds. They are [also while space is short](bugs/mount/write-back-full-quota.md). A loss in an outage can still go unnoticed, as on NFS.
+- Such a program then renames its incomplete file over the last good one. The mount [records the file](bugs/mount/write-back-lost-writes.md), and refuses that.
 
 Appends stay commits, because a queued one would overwrite another host's.
 

@@ -154,7 +154,8 @@ An interrupted change is not cancelled, since its commit may have been sent. The
 
 ## Locks
 
-The kernel's own locks would let data sieving on two hosts corrupt a file without an error, so `--local-locks` is off by default.
+The kernel's own locks would let data sieving on two hosts corrupt a file without an error, so `--local-locks` is off by default, and a container
+[admits one such mount](bugs/mount/local-locks-on-two-mounts.md).
 
 ## Reads by 256 ranks
 

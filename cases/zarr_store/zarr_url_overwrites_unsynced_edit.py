@@ -32,12 +32,13 @@ def check_behaviour(pool):
     zarr.create_array(URL, data=numpy.ones(4, "u1"), chunks=(4,), compressors=None)
     writer = delay.start_process(sys.executable, "-c", WRITER_SOURCE)
     writer.stdout.readline()
-    with mount_container(pool, "host") as host, open(host / "array/c/0", "r+b", 0) as file:
+    with mount_container(pool, "host") as host:
+        descriptor = os.open(host / "array/c/0", os.O_WRONLY)
         delay.delay_requests(is_commit_request)
-        os.pwrite(file.fileno(), b"\3\4" if IS_CONTROL else b"\3", 2)
+        os.pwrite(descriptor, b"\3\4" if IS_CONTROL else b"\3", 2)
         print(file=writer.stdin, flush=True)
         wait_until(lambda: delay.delay_event.is_set() or writer.poll() is not None, 20)
-        os.pwrite(file.fileno(), b"\4", 3)
+        os.pwrite(descriptor, b"\4", 3)
         delay.release_requests()
         is_refused = "ConditionFailedError" in writer.communicate()[1]
     assert_equal(zarr.open_array(URL)[:].tolist(), [1 if is_refused else 2, 1, 3, 4], f"values with {is_refused=}")

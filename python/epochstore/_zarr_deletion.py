@@ -97,25 +97,15 @@ def finish_deletions(store: ZarrStore, path: str) -> None:
             _remove_garbage(store, directory)
 
 
-def commit_outside_deletions(store: ZarrStore, conditions: Conditions, updates: Updates) -> int:
-    """Apply `updates` if `conditions` hold, at an epoch at which no key that they set is below a marker."""
-    marker_paths = _map_unguarded_markers(conditions, updates)
-    while True:
-        try:
-            return store._open_blobs().commit_updates(
-                [*(conditions | dict.fromkeys(marker_paths)).items()], [*updates.items()]
-            )
-        except ConditionFailedError:
-            if not marker_paths:
-                raise
-            for path, epoch in zip(marker_paths.values(), store._read_epochs([*marker_paths]), strict=True):
-                if epoch is not None:
-                    _remove_garbage(store, path)
-            if conditions and [*store._read_epochs([*conditions])] != [*conditions.values()]:
-                raise
+def clear_markers(store: ZarrStore, marker_paths: dict[str, str], conditions: Conditions) -> bool:
+    """Follow a failed commit that required the markers' absence. Return whether its other `conditions` still hold."""
+    for path, epoch in zip(marker_paths.values(), store._read_epochs([*marker_paths]), strict=True):
+        if epoch is not None:
+            _remove_garbage(store, path)
+    return not conditions or [*store._read_epochs([*conditions])] == [*conditions.values()]
 
 
-def _map_unguarded_markers(conditions: Conditions, updates: Updates) -> dict[str, str]:
+def map_unguarded_markers(conditions: Conditions, updates: Updates) -> dict[str, str]:
     """Return the path for the key of each marker that would delete a key of `updates`, and that `conditions` ignore.
 
     A deletion removes a node's document and generation key, so a condition on either covers the markers above it.

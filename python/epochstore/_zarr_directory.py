@@ -95,6 +95,9 @@ class DirectoryStore(ZarrStore, FsspecStore):  # type: ignore[misc]
     def _find_shape_flag_key(self, path: str) -> str:
         return posixpath.join(path, SHAPE_FLAG_NAME)
 
+    def _map_unguarded_markers(self, conditions: Conditions, updates: Updates) -> dict[str, str]:
+        return {}
+
     def _read_epochs(self, keys: Sequence[str]) -> Sequence[int | None]:
         with self._report_deleted_container():
             return self._file_system._get_native().read_versions([*map(self._locate_key, keys)])

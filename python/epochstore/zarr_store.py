@@ -350,11 +350,20 @@ class ZarrStore(ConditionalStore):
 
     def _commit_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool = True) -> int:
         self._check_writable()
-        with guard_write(), self._report_deleted_container():
-            return self._store_blobs(conditions, updates, retries_conflicts)
+        marker_paths = self._map_unguarded_markers(conditions, updates)
+        while True:
+            try:
+                with guard_write(), self._report_deleted_container():
+                    return self._store_blobs(conditions | dict.fromkeys(marker_paths), updates, retries_conflicts)
+            except ConditionFailedError:
+                if not (marker_paths and _zarr_deletion.clear_markers(self, marker_paths, conditions)):
+                    raise
+
+    def _map_unguarded_markers(self, conditions: Conditions, updates: Updates) -> dict[str, str]:
+        return _zarr_deletion.map_unguarded_markers(conditions, updates)
 
     def _store_blobs(self, conditions: Conditions, updates: Updates, retries_conflicts: bool) -> int:
-        return _zarr_deletion.commit_outside_deletions(self, conditions, updates)
+        return self._open_blobs().commit_updates([*conditions.items()], [*updates.items()])
 
     def _open_blobs(self) -> _native.BlobStore:
         return self.container._get_native().open_blob_store(_OBJECT_ID)

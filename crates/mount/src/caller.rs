@@ -168,6 +168,12 @@ fn parse_field(text: &str, name: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
 }
 
+/// Returns whether the caller is known to request pages of `target` by a call, and not by a page fault.
+pub(crate) async fn is_page_reading_call(context: &RequestContext, target: INodeNo) -> bool {
+    read_system_call(context).await.is_some_and(|call| PAGE_READING_CALLS.contains(&call.number))
+        || find_read_call(context, target, 0).await.is_some_and(|call| !call.has_other_target)
+}
+
 /// Returns whether the caller is known to be in `ftruncate`.
 pub(crate) async fn is_truncation_call(context: &RequestContext) -> bool {
     read_system_call(context).await.is_some_and(|call| call.number == libc::SYS_ftruncate)

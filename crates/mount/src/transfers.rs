@@ -8,10 +8,10 @@ use fuser::asynchronous::{RequestContext, Result};
 use fuser::{Errno, FileHandle, OpenFlags};
 use futures::FutureExt;
 
-use crate::caller::{WriteCall, check_page_read, find_write_call, has_further_bytes};
+use crate::caller::{WriteCall, check_page_read, find_write_call, has_further_bytes, is_page_reading_call};
 use crate::exit_lock::ExitGuard;
 use crate::inode::Inode;
-use crate::interrupts::{Repetition, run_cancellable, run_query};
+use crate::interrupts::{Repetition, run_cancellable, run_query, wait_for_interruption};
 use crate::notifications::KernelNotifier;
 use crate::state::{MountState, TRANSFER_BYTES, print_error};
 use crate::write_calls::PartialCall;
@@ -75,10 +75,22 @@ impl Inode {
             }
             self.read_pages(handle, offset, bytes, target).await
         };
-        // A page fault inside a system call turns `EINTR` into `EFAULT`. In a snapshot, `read` uses pages too.
-        let is_page_fault = target != ReadTarget::CallerBuffer && !self.is_immutable();
-        let repetition = if is_page_fault { Repetition::Unsafe } else { Repetition::Safe };
-        let byte_count = run_cancellable(context, repetition, read).await?;
+        let interruption = async {
+            if target == ReadTarget::CallerBuffer || self.is_immutable() {
+                let result = wait_for_interruption(context, Repetition::Safe).await;
+                // In a snapshot, `read` uses pages too.
+                if target == ReadTarget::CallerBuffer || is_page_reading_call(context, self.get_number()).await {
+                    return result;
+                }
+            }
+            // A page fault inside a system call turns `EINTR` into `EFAULT`.
+            wait_for_interruption(context, Repetition::Unsafe).await
+        };
+        let byte_count = tokio::select! {
+            biased;
+            result = read => result,
+            result = interruption => result,
+        }?;
         Ok(buffer.freeze().slice(..byte_count))
     }
 

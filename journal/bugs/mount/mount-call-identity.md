@@ -11,7 +11,10 @@ descriptor was ignored, and i386 call numbers were read as native ones.
 **Fix.** A call is identified only if its descriptor has the request's inode. A request continues it only with the same
 number and arguments, and unless the file position shows that it has returned. A read of `/proc` waits out a lack of descriptors or memory. i386 calls are translated.
 
-**Limit.** If a buffer becomes unreadable after the mount has copied it, the call returns a short count, but all of it is stored.
+**Limit.** If a buffer becomes unreadable after the mount has copied it, the call returns a short count, but all of it is stored
+(`mount_unmapped_buffer_is_stored`). No fix keeps a call atomic. The kernel ends the call without a message, and returns the sum of the answered
+requests. So the mount must store a request before it answers, and learns only after that whether another follows. Removing the surplus afterwards
+could erase another host's append, and the mount never learns that there is one.
 
 **Cost.** One more read of `/proc` per request. Writes through a stacked file system with other inode numbers are
 unidentified.

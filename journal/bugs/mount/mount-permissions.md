@@ -12,8 +12,8 @@ own cache had them, and then stored the whole mode.
 bit is checked inside the transaction that removes the name. Set-ID bits are cleared in a conditional update of the record,
 also by the libraries' appends and truncations.
 
-**Limit.** For a caller in another PID namespace, supplementary groups are unknown, so the repeated check accepts the group's
-bits or the others'. Its capabilities are unknown too, and count as none after another host has changed the permissions.
+**Limit.** For a caller in another PID namespace, supplementary groups are unknown, so the repeated check
+[grants only what is certain](permissions-in-other-pid-namespace.md). Its capabilities are unknown too, and count as none after another host has changed the permissions.
 
 **Cost.** One lookup per unprivileged write, and with `--allow-other` per unprivileged removal or rename.
 

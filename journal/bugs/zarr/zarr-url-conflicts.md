@@ -16,7 +16,7 @@ the keys move and end with the directory. The stored files are unchanged.
 | Store the internal keys by absolute path | After a move, an old deletion's marker would remove the new directory's chunks. |
 
 **Cost.** A write is refused with a version of Zarr that the wrappers do not cover, through an fsspec wrapper such as a cache, and in an
-fsspec transaction. Reads are not. A program that edits a chunk's file in place is not detected.
+fsspec transaction. Reads are not.
 
 **Tests.** `test_zarr_urls.py`, five of whose tests failed before. `test_zarr.py` and `test_zarr_transactions.py` run on both stores.
 
