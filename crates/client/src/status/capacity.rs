@@ -8,6 +8,9 @@ use epochstore_protocol::{ContainerId, GroupId, PARITY_COUNT_MIN, PoolMap, Serve
 
 use crate::{Error, Pool, Result};
 
+/// Moving data leaves dead records, and compaction frees no segment that is live to more than this percentage.
+const USABLE_PERCENTAGE: u64 = 90;
+
 impl Pool {
     /// Fails if the stored data would not fit once `edit_map` and the rebalancing that follows it have changed the map.
     /// Servers that do not answer, and their groups, are left out. With `is_index_checked`, the indexes must fit too.
@@ -93,7 +96,7 @@ fn check_reports(
     }
     let overflows = reports.iter().filter_map(|ServerStatus { instance, storage, .. }| {
         let needed_bytes = *planned_bytes.get(&instance.server)?;
-        let capacity_bytes = storage.stored_bytes.saturating_add(storage.available_bytes);
+        let capacity_bytes = storage.stored_bytes.saturating_add(storage.available_bytes) / 100 * USABLE_PERCENTAGE;
         let is_growing = Some(&needed_bytes) > current_bytes.get(&instance.server);
         (is_growing && needed_bytes > capacity_bytes)
             .then(|| (needed_bytes - capacity_bytes, instance.server, capacity_bytes))

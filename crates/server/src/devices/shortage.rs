@@ -1,4 +1,5 @@
-//! Decides when a server lacks the space for its share of the pool, because it has lost a device or has fewer than its peers.
+//! Decides when a server lacks the space for its share of the pool, because it has lost a device, has fewer than its peers,
+//! or was added with a larger share than it can hold.
 //!
 //! Such a server asks to be marked slow, so that writers and rebuild use the others. Fullness alone is no reason: servers
 //! of equal size fill up together.
@@ -57,12 +58,17 @@ impl Devices {
                 // Answers from an earlier period of fullness must not outvote current ones.
                 peers.spaces.clear();
             }
+            let is_added = (node.watch_map().borrow().as_ref())
+                .is_some_and(|map| instance.server.0 >= map.parameters.initial_server_count);
             // A peer on the same file system can store more, but has no more room.
             let is_larger = |peer: &PeerSpace| {
                 let size_bytes = available_bytes + used_bytes;
-                peer.device_count > self.active.len()
+                let has_more_devices = peer.device_count > self.active.len()
                     && peer.available_bytes.saturating_add(peer.used_bytes)
-                        > size_bytes + size_bytes / SIZE_MARGIN_DIVISOR
+                        > size_bytes + size_bytes / SIZE_MARGIN_DIVISOR;
+                // An extension cannot check the capacity of servers that have not started.
+                let is_share_smaller = is_added && peer.available_bytes >= peer.used_bytes / USED_BYTES_DIVISORS[0];
+                (has_more_devices || is_share_smaller)
                     && (had_shortage || peer.available_bytes > available_bytes + required_bytes)
             };
             let is_undersized = has_lost_device
