@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use epochstore_checker::{DeviceFault, FaultLibrary, set_device_fault};
 use epochstore_client::{Health, PoolStatus};
 use epochstore_local_cluster::ClusterOptions;
-use epochstore_protocol::{DeviceState, DeviceStatus, ServerId, ServerState};
+use epochstore_protocol::{
+    CopyId, DeviceState, DeviceStatus, FragmentId, FragmentRequest, Redundancy, ServerId, ServerState, StripeId,
+};
+use epochstore_stripe::encode_stripe;
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -98,6 +101,16 @@ async fn write_until(test: &TestPool, is_expected: impl Fn(&PoolStatus) -> bool)
     }
 }
 
+/// Stores a fragment of an uncommitted stripe on `server`, whose only device commits in the order of arrival.
+async fn wait_for_queued_stores(test: &TestPool, server: ServerId) {
+    let session = test.pool.get_session();
+    let stripe = StripeId { generation: session.get_generation(), client: 1, sequence: 0 };
+    let fragment = encode_stripe(stripe, Redundancy::new(1, 2).create_shape(1), &[vec![1].into()]).remove(0);
+    let copy = CopyId { fragment: FragmentId { stripe, index: 0 }, generation: stripe.generation };
+    let request = FragmentRequest::Store(copy, 0);
+    session.call_holder(server, test.locate_chunk_scope(0), request, fragment.parts).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_slow_server_loses_its_roles_and_regains_them_and_no_fragment_moves() {
     let (test, _library) = start_with_fault_library(ClusterOptions { server_count: 20, ..get_options(1) }).await;
@@ -111,8 +124,8 @@ async fn a_slow_server_loses_its_roles_and_regains_them_and_no_fragment_moves() 
     })
     .await;
     test.settle_and_audit().await;
-    // `write_until` drops an append, whose fragment may still wait for commits of 500 ms on the slow device.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    // A fragment that arrived before the verdict is counted only after its commit of 500 ms, which no writer awaits.
+    wait_for_queued_stores(&test, server).await;
     let slow = test.wait_for_status(|status| status.health == Health::Impaired).await;
     let summary = &slow.servers[index];
     assert_eq!((slow.health, summary.state, summary.led_group_count), (Health::Impaired, ServerState::Slow, 0));
