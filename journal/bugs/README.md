@@ -2,6 +2,17 @@
 
 One entry per bug: its cause, the fixes tried, and its tests. Models found these, in tests or by reading.
 
+## backups
+
+- [crossing-boxes](backups/crossing-boxes.md): A backup of crossing boxes could not be restored.
+- [damaged-small-files](backups/damaged-small-files.md): One damaged file blocked all backups of a directory.
+- [foreign-files](backups/foreign-files.md): Exports and pruning deleted users' files.
+- [manifest-copies](backups/manifest-copies.md): A verified checkpoint could not be opened.
+- [misreported-backups](backups/misreported-backups.md): Backups stored or reported stale values.
+- [prune-keeps-damaged-backup](backups/prune-keeps-damaged-backup.md): Pruning kept only a damaged backup.
+- [refused-archives](backups/refused-archives.md): Exports failed on ordinary file systems, and lost their source.
+- [unsynced-archives](backups/unsynced-archives.md): Archives were reported or relied on before they were durable.
+
 ## checkpoints
 
 - [abort-starved-by-rollbacks](checkpoints/abort-starved-by-rollbacks.md): Repeated rollbacks kept an abort from returning.
@@ -9,20 +20,34 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [checkpoint-retains-next-attempt](checkpoints/checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
 - [conditional-checkpoint-changes](checkpoints/conditional-checkpoint-changes.md): Pins, deletions and retention acted on an old listing.
 - [coverage-comparison](checkpoints/coverage-comparison.md): A commit was compared with the wrong checkpoints.
+- [delayed-import-pin](checkpoints/delayed-import-pin.md): A delayed import pinned its checkpoint again.
+- [delayed-retention](checkpoints/delayed-retention.md): A delayed deletion overrode a later decision.
 - [deleted-attempt-commits](checkpoints/deleted-attempt-commits.md): An attempt committed after its deletion.
 - [early-fence](checkpoints/early-fence.md): An early expiry fence made unapplied commits ambiguous.
+- [failed-diff-keeps-lease](checkpoints/failed-diff-keeps-lease.md): A failed `checkpoint diff` kept its lease.
+- [forgotten-call-failures](checkpoints/forgotten-call-failures.md): A call that failed before it was queued did not fail the commit or the wait for gets.
 - [index-shard-claims](checkpoints/index-shard-claims.md): A reader waited for a paused reader.
+- [late-close](checkpoints/late-close.md): A live rank's close that took 5 s lost the checkpoint.
+- [open-of-deleted-checkpoint](checkpoints/open-of-deleted-checkpoint.md): An open succeeded for a checkpoint that retention had just deleted.
 - [overwritten-strings](checkpoints/overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](checkpoints/own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
+- [owner-flush-lost-in-restore](checkpoints/owner-flush-lost-in-restore.md): A commit succeeded without the owner's flushed puts.
 - [paused-owner](checkpoints/paused-owner.md): A paused owner blocked lookups of variables.
 - [paused-takeover](checkpoints/paused-takeover.md): A job that is paused in `begin_checkpoint` delayed other clients for 8 s.
 - [refused-define](checkpoints/refused-define.md): A refused define had effects.
+- [refused-leases](checkpoints/refused-leases.md): Readers were silently unprotected, and blocked exports.
+- [repeated-import-is-not-latest](checkpoints/repeated-import-is-not-latest.md): A repeated import seemed to return the run to its checkpoint.
 - [repeated-slab](checkpoints/repeated-slab.md): A get left elements unread after a repeated put.
 - [resumed-retention](checkpoints/resumed-retention.md): Resumed retention deleted the last checkpoint.
+- [retention-counts-unreadable](checkpoints/retention-counts-unreadable.md): Retention deleted the last readable checkpoint.
+- [rollback-forgets-imports](checkpoints/rollback-forgets-imports.md): A rollback forgot that an import had finished.
+- [shared-commit-hangs](checkpoints/shared-commit-hangs.md): Shared commits hung or were refused in six ways.
+- [stored-size-of-freed-units](checkpoints/stored-size-of-freed-units.md): The stored size counted freed units.
 - [unavailable-beginning](checkpoints/unavailable-beginning.md): A beginning that reported no change had fenced the running job.
 - [unfenced-aborted-attempt](checkpoints/unfenced-aborted-attempt.md): An aborted attempt wrote into its successor.
 - [unfinished-writers](checkpoints/unfinished-writers.md): A missing rank counted as finished.
 - [unstarted-worker](checkpoints/unstarted-worker.md): A worker that dies before its first call was not detected.
+- [worker-death-between-blocks](checkpoints/worker-death-between-blocks.md): A counted worker could die between two blocks unnoticed.
 - [writer-count-of-processes](checkpoints/writer-count-of-processes.md): The writer count took one process for two, or for none.
 
 ## files
@@ -32,12 +57,14 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [failed-write-modification-time](files/failed-write-modification-time.md): Writes before a failed one did not advance the modification time.
 - [file-reservation-after-rollback](files/file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
 - [interrupted-write-keeps-time](files/interrupted-write-keeps-time.md): An interrupted large write changed a file without its modification time.
+- [killed-writer-keeps-time](files/killed-writer-keeps-time.md): A killed writer's last bytes kept an earlier copy's time.
 - [map-during-file-move](files/map-during-file-move.md): A start could prefer the pool service's old directory.
 - [modification-time-order](files/modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](files/modification-times.md): Modification times were replaced.
 - [opposite-renames](files/opposite-renames.md): Opposite renames of piped files timed out.
 - [rename-and-queued-writes](files/rename-and-queued-writes.md): A rename skipped queued writes, or hid their failure.
 - [repeated-truncations](files/repeated-truncations.md): Many truncations in one batch took quadratic time.
+- [restored-directory-time](files/restored-directory-time.md): A restored directory's time did not advance.
 - [sequential-file-writes](files/sequential-file-writes.md): Sequential writes left holes.
 - [stale-file-reads](files/stale-file-reads.md): File reads missed acknowledged writes.
 
@@ -53,6 +80,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [fsspec-lost-writes](fsspec/fsspec-lost-writes.md): fsspec files lost queued writes.
 - [fsspec-partial-files](fsspec/fsspec-partial-files.md): fsspec showed files before they were complete.
 - [fsspec-path-lists](fsspec/fsspec-path-lists.md): fsspec calls with lists and patterns selected the wrong files.
+- [fsspec-repeated-text-read](fsspec/fsspec-repeated-text-read.md): A repeated read of a text file skipped characters.
 - [fsspec-shared-text-file](fsspec/fsspec-shared-text-file.md): Threads that shared an fsspec text file lost lines.
 - [fsspec-stale-line-loop](fsspec/fsspec-stale-line-loop.md): A loop over a binary file returned overwritten lines.
 - [fsspec-stale-readline](fsspec/fsspec-stale-readline.md): A binary `readline` returned overwritten bytes.
@@ -64,6 +92,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 - [aborted-restart-refuses-first-step](incremental/aborted-restart-refuses-first-step.md): A job that aborted its restart and deleted all checkpoints could not start with a partial write.
 - [accepted-loss-breaks-incremental](incremental/accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints were unreadable.
+- [copied-run-position](incremental/copied-run-position.md): A forked or pickled run continued another branch.
 - [default-base](incremental/default-base.md): An attempt's base was guessed, refused or deleted.
 - [deleted-ancestor](incremental/deleted-ancestor.md): A repeated step skipped its deleted base.
 - [deleted-base-after-restart](incremental/deleted-base-after-restart.md): A restarted job that goes back can continue from no base.
@@ -74,11 +103,14 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [deleted-successor-as-parent](incremental/deleted-successor-as-parent.md): A deleted successor was recorded as a checkpoint's parent.
 - [deleted-unknown-commit-is-skipped](incremental/deleted-unknown-commit-is-skipped.md): A job skips a deleted checkpoint whose commit had an unknown outcome.
 - [first-attempt-skips-deleted-base](incremental/first-attempt-skips-deleted-base.md): A new job that repeated the oldest retained step committed zeros.
+- [foreign-array-changes](incremental/foreign-array-changes.md): A rollback of a run's arrays changed the next checkpoint.
+- [imported-ancestor-order](incremental/imported-ancestor-order.md): An imported checkpoint's ancestor outranked newer checkpoints.
 - [incomplete-history](incremental/incomplete-history.md): An incremental variable restarted as zeros.
 - [incremental-operation-size](incremental/incremental-operation-size.md): Operations on incremental variables exceeded a request's limits.
 - [inherited-array-identity](incremental/inherited-array-identity.md): An inherited variable lost values under the same name.
 - [missing-parent-refuses-base](incremental/missing-parent-refuses-base.md): Going back was refused although nothing was deleted.
 - [named-branch-keeps-old-ancestors](incremental/named-branch-keeps-old-ancestors.md): A job kept its ancestors after it named a base on another branch.
+- [ordinary-arrays-with-reserved-names](incremental/ordinary-arrays-with-reserved-names.md): A container's first checkpoint deleted arrays named `incremental/...`.
 - [possible-base-counts-as-ancestor](incremental/possible-base-counts-as-ancestor.md): One of several possible bases counted as an ancestor.
 - [possible-base-hides-plain-variable](incremental/possible-base-hides-plain-variable.md): A repeated step ignores a possible base's non-incremental variable.
 - [repeated-step-continues-other-branch](incremental/repeated-step-continues-other-branch.md): A repeated step continued from an abandoned branch.
@@ -108,6 +140,8 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 ## mount
 
+- [failed-change-follows-later-call](mount/failed-change-follows-later-call.md): A failed change took effect after the program had checked it.
+- [local-locks-on-two-mounts](mount/local-locks-on-two-mounts.md): Two mounts granted one exclusive lock.
 - [mount-call-identity](mount/mount-call-identity.md): The mount took a request for a part of another call.
 - [mount-core-signal](mount/mount-core-signal.md): SIGQUIT or SIGABRT left a mount's process unkillable.
 - [mount-deadlocks](mount/mount-deadlocks.md): The mount waited for itself.
@@ -133,6 +167,14 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [mount-truncation-set-id-bits](mount/mount-truncation-set-id-bits.md): A truncation kept set-ID bits that another host had set.
 - [mount-unidentified-append](mount/mount-unidentified-append.md): Another host's append could fall inside an unidentified one.
 - [mount-untraceable-callers](mount/mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
+- [permissions-in-other-pid-namespace](mount/permissions-in-other-pid-namespace.md): A caller in another PID namespace kept a removed permission.
+- [snapshot-page-fault-signal](mount/snapshot-page-fault-signal.md): A signal failed a page fault on a snapshot mount.
+- [write-back-full-quota](mount/write-back-full-quota.md): gfortran missed the first write that exceeded a quota.
+- [write-back-lost-writes](mount/write-back-lost-writes.md): A sync, a directory's rename and the exit succeeded after a lost write.
+- [write-back-old-time](mount/write-back-old-time.md): `stat` showed the old time after a queued write.
+- [write-back-reader-failure](mount/write-back-reader-failure.md): Readers got a queued write's failure.
+- [write-back-stale-cache](mount/write-back-stale-cache.md): Cached bytes never expired.
+- [write-back-torn-write](mount/write-back-torn-write.md): A queued write of 1 MiB was torn.
 
 ## mpiio
 
@@ -154,21 +196,26 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [fortran-get-overwrites-halo](native/fortran-get-overwrites-halo.md): A Fortran get overwrote elements outside its selection.
 - [fortran-name-with-nul](native/fortran-name-with-nul.md): A NUL truncated a Fortran name.
 - [fortran-valid-arrays-refused](native/fortran-valid-arrays-refused.md): The Fortran module refused valid arrays.
+- [mpi-wait-after-failure](native/mpi-wait-after-failure.md): The MPI wait succeeded after a failed beginning or commit.
 - [rank-crash-after-refused-commit](native/rank-crash-after-refused-commit.md): An MPI rank crashed once after a refused commit (open).
 - [signal-handler-reentry](native/signal-handler-reentry.md): `exit` and `rename` in a signal handler hung.
+- [static-zstd-symbols](native/static-zstd-symbols.md): The static library replaced the application's zstd.
 
 ## network
 
+- [bounded-backoff](network/bounded-backoff.md): Retransmissions kept an overloaded machine collapsed.
 - [client-hangs](network/client-hangs.md): Two hangs in the Rust API.
 - [client-link-fault](network/client-link-fault.md): One broken link between a client and a server failed the client's calls.
 - [client-mtu-fault-to-two-servers](network/client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
 - [client-mtu-fault](network/client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
 - [congested-host](network/congested-host.md): Hundreds of writers behind one slow link timed out.
-- [late-rack](network/late-rack.md): A rack whose packets are seconds late failed a checkpoint.
 - [extended-timeouts](network/extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [late-answer-hidden](network/late-answer-hidden.md): A later request hid a late answer.
+- [late-map-fetch](network/late-map-fetch.md): A late or idle client never got a map.
+- [late-rack](network/late-rack.md): A rack whose packets are seconds late failed a checkpoint.
 - [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
 - [partial-link-faults](network/partial-link-faults.md): Link faults that the tunnel did not bypass.
+- [queued-datagrams](network/queued-datagrams.md): A local queue made healthy servers exclude themselves.
 - [retry-timer](network/retry-timer.md): A long or suspended call failed at its first conflict.
 - [server-mtu-fault](network/server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
 - [silent-rack](network/silent-rack.md): A silent rack failed checkpoints and new clients.
@@ -185,6 +232,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [legacy-punch-replay](objects/legacy-punch-replay.md): The replay of a format 4 log could drop an acknowledged write.
 - [punch-handle-check](objects/punch-handle-check.md): A punch through a stale handle was acknowledged without effect.
 - [read-existence-check](objects/read-existence-check.md): Reads took one validated epoch for an interval.
+- [refused-rollback-outcome](objects/refused-rollback-outcome.md): A refused rollback reported an unknown outcome.
 - [repeated-punches](objects/repeated-punches.md): Repeated punches of one dkey stopped the pool.
 - [replacement-results](objects/replacement-results.md): Wrong results of replacements and creations.
 - [rollback-restores-staging](objects/rollback-restores-staging.md): A rollback restored half of an unfinished replacement.
@@ -201,9 +249,15 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [cancelled-rounds](pool/cancelled-rounds.md): After one stall, no flush got a ticket again.
 - [client-clock-step](pool/client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [copied-configuration-evicts-server](pool/copied-configuration-evicts-server.md): A copied configuration ended a healthy server.
+- [domain-limit-never-falls](pool/domain-limit-never-falls.md): A limit of three members per rack never fell back to two.
 - [epochs-ahead-of-clocks](pool/epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.
 - [exclusion-after-crash](pool/exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
+- [host-list-domain](pool/host-list-domain.md): A fault domain after a host list applied only to its last entry.
 - [late-pool-updates](pool/late-pool-updates.md): A paused server's late update undid a later one.
+- [late-verdicts-beyond-parities](pool/late-verdicts-beyond-parities.md): Late servers were marked down beyond the parities.
+- [log-retransmission-pace](pool/log-retransmission-pace.md): A backup caught up at one retransmission per 250 ms.
+- [lost-campaign](pool/lost-campaign.md): A lost election left the pool without a leader for 12 s.
+- [map-without-branch](pool/map-without-branch.md): A relay passed on maps without their branch of the history.
 - [paused-exclusion](pool/paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](pool/paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
 - [postponed-snapshot-expiry](pool/postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
@@ -211,8 +265,10 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [restarted-timers](pool/restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
 - [server-removal](pool/server-removal.md): Accepted changes of the pool map ended a quorum or a tolerance.
 - [status-tolerance](pool/status-tolerance.md): `status` tolerated more failures than the pool did.
+- [substitutes-keep-fragments](pool/substitutes-keep-fragments.md): After a maintenance window or a slow server, data no longer returned to its racks.
 - [two-wrong-clocks](pool/two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unsafe-membership-changes](pool/unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
+- [window-overstates-tolerance](pool/window-overstates-tolerance.md): `status` overstated the tolerances and the remaining time of a maintenance window.
 
 ## python
 
@@ -232,38 +288,48 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [accepted-loss-keeps-snapshots](recovery/accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
 - [accepted-loss-running-clients](recovery/accepted-loss-running-clients.md): Clients that ran across an accepted loss got or committed older values.
 - [added-server-blocks-restored-start](recovery/added-server-blocks-restored-start.md): A server that was added after a backup keeps the restored pool stopped (open).
+- [candidate-in-restart-gap](recovery/candidate-in-restart-gap.md): A commit across a restart of the pool chose an unreadable epoch.
+- [deletion-accepts-old-disks](recovery/deletion-accepts-old-disks.md): An open reader got older values after its snapshot's deletion had accepted old disks.
 - [discarded-disk-blocks-start](recovery/discarded-disk-blocks-start.md): A disk from after a restored backup blocked the pool's start.
 - [discarded-histories](recovery/discarded-histories.md): Clients and servers mixed two histories of a pool.
 - [disk-of-discarded-history](recovery/disk-of-discarded-history.md): A disk from after a restored backup replaced the index.
 - [diverged-membership](recovery/diverged-membership.md): The membership of a discarded history blocked the pool's start.
 - [diverged-voter](recovery/diverged-voter.md): A voter of a discarded history was elected.
 - [drain-trusts-old-copy](recovery/drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
+- [dropped-restart-gaps](recovery/dropped-restart-gaps.md): After 4,096 restarts, a discarded epoch returned the backup's values.
 - [flush-lost-in-restore](recovery/flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-log-positions](recovery/forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
 - [handles-after-restore](recovery/handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
+- [last-index-replica](recovery/last-index-replica.md): A group with fewer than two logs stopped the pool for good.
 - [missing-run-marker](recovery/missing-run-marker.md): A start on full file systems hid a later restore.
 - [old-index-replicas](recovery/old-index-replicas.md): Old index replicas rolled a group back.
 - [old-voters](recovery/old-voters.md): Old voters started a pool service.
+- [powered-off-voters](recovery/powered-off-voters.md): `pool recover` left the pool stopped if the lost hosts were powered off.
+- [recovery-of-running-servers](recovery/recovery-of-running-servers.md): `pool recover` on running servers lost failovers, and with them acknowledged writes.
 - [recovery-with-retired-seeds](recovery/recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
 - [restore-misses-voter](recovery/restore-misses-voter.md): After a restore that missed one voter, the groups stayed unserved.
 - [restore-over-files](recovery/restore-over-files.md): A backup that is copied over one server's files stops the pool (open).
 - [returning-voters-erased](recovery/returning-voters-erased.md): Three voters that returned after 20 s lost their state.
 - [reused-container-ids](recovery/reused-container-ids.md): Container ids were reused.
 - [second-election](recovery/second-election.md): A cold start sometimes had no leader for 7 s.
-- [last-index-replica](recovery/last-index-replica.md): A group with fewer than two logs stopped the pool for good.
 - [sequential-stop](recovery/sequential-stop.md): A pool that was stopped server by server needed the last three to start.
 - [silent-loss-in-recovery](recovery/silent-loss-in-recovery.md): `pool recover` lost changes silently.
+- [slow-replica-adoption](recovery/slow-replica-adoption.md): After a restart of the pool, groups waited for a slow replica.
 - [split-after-recovery](recovery/split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
+- [three-replicas-beside-witness](recovery/three-replicas-beside-witness.md): Three lost disks beside a witness lose a group's index, which is open.
 - [traceless-recovery](recovery/traceless-recovery.md): `pool recover` undoes a change of which no server has a trace (external).
 
 ## security
 
 - [credential-expiry-clock](security/credential-expiry-clock.md): A credential's expiry came from its creator's clock.
 - [credential-of-lost-container](security/credential-of-lost-container.md): A lost container's credential could reach a new one.
+- [deleted-container-fragments](security/deleted-container-fragments.md): The credential of a deleted container stored fragments.
 - [denied-update-was-applied](security/denied-update-was-applied.md): An applied update was reported as denied.
 - [key-file-retired-servers](security/key-file-retired-servers.md): No administrator could be created after the original servers were retired.
 - [restore-hides-credentials](security/restore-hides-credentials.md): After a restore, later credentials worked but were not listed.
 - [revocation-in-wrong-pool](security/revocation-in-wrong-pool.md): `credential revoke FILE` succeeded in the wrong pool.
+- [revoked-connections](security/revoked-connections.md): A revoked credential kept its connections.
+- [secret-in-errors](security/secret-in-errors.md): Errors printed a pool file's secret.
 - [server-impersonation](security/server-impersonation.md): A holder of a credential could impersonate a server.
 - [undetectable-conflicts](security/undetectable-conflicts.md): Wrong results that come from missing information (external).
 - [unlisted-credentials](security/unlisted-credentials.md): Working credentials were not listed.
@@ -271,6 +337,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 ## storage
 
 - [added-disk-leaves-writes-refused](storage/added-disk-leaves-writes-refused.md): A full pool refused writes after it got empty disks.
+- [added-server-stops-writes](storage/added-server-stops-writes.md): A small added server, or a drain into nearly full servers, stopped all writes.
 - [bad-sector-at-start](storage/bad-sector-at-start.md): One unreadable block made a server exit at every start.
 - [bad-sectors-suspend-disk](storage/bad-sectors-suspend-disk.md): A few bad sectors took a server down.
 - [compaction-spare-segment](storage/compaction-spare-segment.md): Compaction filled the spare segment.
@@ -287,6 +354,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [narrow-rewrites](storage/narrow-rewrites.md): Rewritten stripes stayed narrow.
 - [pool-files-on-foreign-disk](storage/pool-files-on-foreign-disk.md): Pool files that an upgrade stored on another server's disk identified it wrongly.
 - [provisional-record-on-full-disk](storage/provisional-record-on-full-disk.md): A full disk failed because its provisional-use record could not be replaced.
+- [read-error-converts-directory](storage/read-error-converts-directory.md): One failed read converted a directory before the upgrade.
 - [rebuilt-arrays-stay-narrow](storage/rebuilt-arrays-stay-narrow.md): Arrays that a rebuild has narrowed are not widened (open).
 - [rebuilt-server-refuses-own-disk](storage/rebuilt-server-refuses-own-disk.md): At an upgrade, a rebuilt server refused its own disk.
 - [refused-disks-are-adopted](storage/refused-disks-are-adopted.md): Two servers adopted each other's disks after refusing them.
@@ -312,6 +380,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [overloaded-case-runner](tests/overloaded-case-runner.md): The fault cases overloaded their host.
 - [pytest-timeout](tests/pytest-timeout.md): The timeout of the Python tests asserted a speed.
 - [skipped-sync-undetected](tests/skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.
+- [slow-server-extra-fragment](tests/slow-server-extra-fragment.md): A test counted one more fragment on a slow server.
 
 ## xarray
 
@@ -319,8 +388,11 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [netcdf-boolean-enum](xarray/netcdf-boolean-enum.md): An import stored the missing elements of an enum as true.
 - [netcdf-complex-compound](xarray/netcdf-complex-compound.md): An export lost a compound type with the members `r` and `i`.
 - [netcdf-concurrent-files](xarray/netcdf-concurrent-files.md): NetCDF transfers missed concurrent changes of files.
+- [netcdf-export-hides-failed-sync](xarray/netcdf-export-hides-failed-sync.md): NetCDF exports hid a failed close or sync.
 - [netcdf-stale-descriptions](xarray/netcdf-stale-descriptions.md): A NetCDF manifest was trusted too much, and an export record too little.
+- [netcdf-terminated-export](xarray/netcdf-terminated-export.md): A terminated NetCDF export left its partial file.
 - [shared-dask-keys](xarray/shared-dask-keys.md): Different datasets shared their Dask tasks.
+- [xarray-append-consolidation](xarray/xarray-append-consolidation.md): A failed xarray append had stored its records, and its repetition duplicated them.
 - [xarray-assignments-starved-append](xarray/xarray-assignments-starved-append.md): Assignments starved an xarray append.
 - [xarray-character-variable](xarray/xarray-character-variable.md): A run with an `S1` variable did not open in xarray.
 - [xarray-copies-share-lease](xarray/xarray-copies-share-lease.md): Unpickled xarray datasets can lose their lease.
@@ -329,13 +401,16 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [xarray-masked-as-nan](xarray/xarray-masked-as-nan.md): Elements that xarray had masked were stored as NaN.
 - [xarray-paused-dask-worker](xarray/xarray-paused-dask-worker.md): A paused Dask worker delays other appends and resizes.
 - [xarray-revert-misaligned-variables](xarray/xarray-revert-misaligned-variables.md): A reverted xarray append misaligned a new variable.
+- [xarray-scalar-step](xarray/xarray-scalar-step.md): xarray refused a step from its own coordinate.
 - [xarray-starved-dask-append](xarray/xarray-starved-dask-append.md): Other writers starved a Dask append.
 - [xarray-vectorized-point](xarray/xarray-vectorized-point.md): One element of a pointwise xarray selection could not be read.
 
 ## zarr
 
 - [zarr-abandoned-writes](zarr/zarr-abandoned-writes.md): A Zarr assignment kept writing after it had raised.
+- [zarr-assignment-below-marker](zarr/zarr-assignment-below-marker.md): An assignment below an unfinished deletion was destroyed.
 - [zarr-deleted-directory-accepts-files](zarr/zarr-deleted-directory-accepts-files.md): A deleted Zarr directory accepted files, and renames out of it.
+- [zarr-deletion-destroys-moved-file](zarr/zarr-deletion-destroys-moved-file.md): A deletion destroyed a file that was moved in after it.
 - [zarr-deletion-removed-restored-chunks](zarr/zarr-deletion-removed-restored-chunks.md): An unfinished Zarr deletion removed the chunks of a restored array.
 - [zarr-deletion-without-space](zarr/zarr-deletion-without-space.md): Zarr could not free space in a full pool.
 - [zarr-early-mapper](zarr/zarr-early-mapper.md): A mapper that preceded the import of Zarr lost appends.
@@ -357,4 +432,5 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [zarr-url-conflicts](zarr/zarr-url-conflicts.md): Zarr at a URL lost concurrent updates.
 - [zarr-url-consolidation](zarr/zarr-url-consolidation.md): A consolidation by URL erased concurrent attribute changes.
 - [zarr-url-dask-keys](zarr/zarr-url-dask-keys.md): Datasets of one Zarr URL shared their Dask keys.
+- [zarr-url-in-place-edit](zarr/zarr-url-in-place-edit.md): A Zarr write at a URL undid an edit in place.
 - [zarr-url-overwrite](zarr/zarr-url-overwrite.md): Zarr could not overwrite some files at a URL.
