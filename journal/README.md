@@ -22,6 +22,7 @@ current ones.
 - [device-shares](device-shares.md): reads yield to waiting writes, and are shared by class, container and host.
 - [projection](projection.md): the projection as a program, and its errors at other sizes.
 - [main-job-concurrency](main-job-concurrency.md): 40,000 ranks on 512 servers failed behind late machines.
+- [main-job-time](main-job-time.md): where the time of 40,000 ranks goes, with ranks and servers on separate machines.
 - [scale-model](scale-model.md): a benchmark with the main job's proportions, host links and real fields.
 - [stream-format](stream-format.md): the block index of compressed streams, tiles against rows, and the choice of effort.
 - [checkpoint-archives](checkpoint-archives.md): exports and imports of stored streams, by parts that need no coordinator.
@@ -90,11 +91,13 @@ current ones.
 ## The pool
 
 - [placement](placement.md): an even load with about one group per server.
+- [stripe-placement-rule](stripe-placement-rule.md): one rule for where a stripe's fragments belong, and a table that remembers the tolerance of a fault domain.
 - [maintenance-windows](maintenance-windows.md): the stop of a rack without a stall and without a rebuild.
 - [placement-table](placement-table.md): rows in the pool map, balanced by weight as the hardware changes.
 - [pool-service](pool-service.md): Raft, voter replacement, and voters with old disks.
 - [pool-leader-load](pool-leader-load.md): merging lookups along a tree, so that the leader does not hear from every server.
 - [partition-resumption](partition-resumption.md): where the time went after a partition, and a client that kept an old map.
+- [retransmission-bounds](retransmission-bounds.md): the bound of TCP's retransmission timeout follows the measured queue.
 - [late-servers](late-servers.md): the voters measure servers that answer seconds late, against witnesses.
 - [flapping-links](flapping-links.md): a server measures its own outages; a fault domain counts as one; substitution by writers.
 - [membership-state-machines](membership-state-machines.md): investigations and clock rounds that the simulator runs.
@@ -108,6 +111,8 @@ current ones.
 - [access-lease](access-lease.md): a revocation holds on servers that are cut off.
 - [credential-scope](credential-scope.md): snapshot kinds, catalog shares, commit id scoping and handshake binding.
 - [shared-pool-administration](shared-pool-administration.md): audit records, the credential register and checkpoint sizes.
+- [retention-fence](retention-fence.md): deletions carry the epoch of their decision.
+- [bounded-leases](bounded-leases.md): a reader has its lease, or is told.
 - [container-quota](container-quota.md): a quota without a request on the write's path.
 - [upgrades](upgrades.md): a new server writes nothing until the pool moves to its release.
 - [directory-ownership](directory-ownership.md): a directory that names no server is read-only until its owner is proven.
