@@ -251,7 +251,7 @@ def test_first_beginning_keeps_an_array_with_a_reserved_name(run: epochstore.Run
     run.open_array(name, create=True).write(0, b"the container is not a run yet")
     with pytest.raises(epochstore.AlreadyExistsError, match=name):
         run.begin_checkpoint(1)
-    assert bytes(run.open_array(name).read()) == b"the container is not a run yet"
+    assert bytes(run.open_array(name).read().value) == b"the container is not a run yet"
     run.delete_array(name)
     write_element(run, 1)
 
