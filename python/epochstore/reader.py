@@ -43,6 +43,20 @@ _BOUNDING_BYTES_MAX = 256 << 20
 # Upper bound of the variables that stay open for unpickled handles, of which Dask makes one per task.
 _ATTACHED_VARIABLE_COUNT_MAX = 1024
 
+# By id, step and epoch, the handle of each checkpoint that this process has attached, or `None` if it opened that first.
+_attached_handles: dict[tuple[int, int, int], bytes | None] = {}
+
+
+def list_attached_handles() -> list[bytes]:
+    """Return the handles of the checkpoints that other processes have opened, and that this one has used."""
+    return [handle for handle in list(_attached_handles.values()) if handle is not None]
+
+
+def _attach_reader(pool: _native.Pool, handle: bytes) -> _native.Reader:
+    native = pool.attach_reader(handle)
+    _attached_handles.setdefault(native.get_identity(), handle)
+    return native
+
 
 class Coverage(NamedTuple):
     """How much of a variable was written."""
@@ -70,7 +84,8 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
 
     def __init__(self, pool: Pool, native: _native.Reader) -> None:
         self.pool = pool
-        self.id, self.step, self.epoch = native.get_identity()
+        self.id, self.step, self.epoch = identity = native.get_identity()
+        _attached_handles.setdefault(identity, None)
         self._handle = native.export_handle()
         self._variable_names: list[str] | None = None
         self._attributes: dict[str | None, dict[str, Any]] | None = None
@@ -158,7 +173,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return f"<epochstore.Checkpoint step={self.step} id={self.id} epoch={self.epoch}>"
 
     def _attach_native(self) -> _native.Reader:
-        return self.pool._get_native().attach_reader(self._handle)
+        return _attach_reader(self.pool._get_native(), self._handle)
 
     def _raise_get_error(self) -> None:
         if self._get_error is not None:
@@ -192,7 +207,7 @@ os.register_at_fork(before=_finish_gets_before_fork)
 
 @functools.lru_cache(_ATTACHED_VARIABLE_COUNT_MAX)
 def _attach_variable(pool: _native.Pool, handle: bytes, name: str) -> _native.VariableReader:
-    return pool.attach_reader(handle).open_variable(name)
+    return _attach_reader(pool, handle).open_variable(name)
 
 
 class Variable(VariableProperties, Handle[_native.VariableReader]):

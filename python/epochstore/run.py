@@ -11,7 +11,7 @@ from epochstore import _native
 from epochstore._arguments import build_selector, check_integer, check_step
 from epochstore.container import Container
 from epochstore.errors import InvalidArgumentError
-from epochstore.reader import Checkpoint
+from epochstore.reader import Checkpoint, list_attached_handles
 from epochstore.transfer import Part, Transfer, build_options, convert_directory
 from epochstore.writer import CheckpointInfo, CheckpointWriter
 
@@ -44,7 +44,8 @@ class Run(Container):
 
         Incremental variables continue from the base that `base_step` or `base_id` names, or from none with `no_base`.
         The default is the job's position: the checkpoint that it last opened, committed or began from, and at first the
-        run's latest. Name the base when going back, or after opening several checkpoints.
+        one that this process has read through a pickled copy, or else the run's latest. Name the base when going back,
+        or after opening several checkpoints.
 
         With `writer_count`, the commit fails unless that many processes have finished: this one, and each other one
         that has left a `with` block of its copy or called `close`. Without it, an attempt that is pickled, or is open
@@ -59,6 +60,8 @@ class Run(Container):
         if no_base and (base_step is not None or base_id is not None):
             raise InvalidArgumentError(f"no_base=True excludes {base_step=} and {base_id=}")
         base = None if no_base else build_selector(base_step, base_id)
+        if handles := list_attached_handles():
+            self._get_native().record_attached_readers(handles)
         native = self._get_native().begin_checkpoint(step, base, bool(all_ranks_define))
         if writer_count is not None:
             native.set_writer_count(writer_count)

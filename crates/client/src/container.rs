@@ -41,6 +41,13 @@ pub struct ContainerHandle {
     fence_token: Option<u64>,
 }
 
+impl ContainerHandle {
+    /// Returns whether this is a handle of `container`.
+    pub fn matches_container(&self, container: &Container) -> bool {
+        (self.pool, self.id) == (container.get_pool().get_id(), container.get_id())
+    }
+}
+
 impl Container {
     /// Opens the container that `record` describes, without any request.
     pub fn from_record(pool: &Pool, record: &ContainerRecord) -> Self {

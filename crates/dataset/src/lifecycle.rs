@@ -108,6 +108,21 @@ impl Lifecycle {
         self.last_attempt = None;
     }
 
+    /// Counts `checkpoints` as opened, unless the job has a position.
+    pub(crate) fn record_initial_opens(&mut self, checkpoints: impl Iterator<Item = AttemptId>) {
+        if self.position.is_initial() {
+            checkpoints.for_each(|checkpoint| self.record_open(checkpoint));
+        }
+    }
+
+    pub(crate) fn record_attached_attempt(&mut self, attempt: AttemptId) {
+        // An attempt of this job moves the position by its own commit.
+        if self.last_begin.as_ref().is_none_or(|(_, serial)| serial.0 < attempt.serial) {
+            self.position.record_attached_attempt(attempt, self.commit_count);
+            self.commit_count += 1;
+        }
+    }
+
     /// Returns the position of a copy of this job in another process.
     pub(crate) fn copy_position(&self) -> Position {
         self.position.build_copy(self.attempts.values().any(|attempt| attempt.stage != Stage::Promoted))

@@ -89,11 +89,29 @@ impl Run {
             }
         }
     }
+
+    /// Like [`CheckpointReader::attach`]. A checkpoint of this run becomes the job's position, as after an open.
+    pub fn attach_reader(&self, handle: ReaderHandle) -> Result<CheckpointReader> {
+        let is_own_container = handle.container.matches_container(self.get_container());
+        let reader = CheckpointReader::attach(self.get_container().get_pool(), handle)?;
+        if is_own_container {
+            self.get_lifecycle().update_state(|state| state.record_open(reader.attempt));
+        }
+        Ok(reader)
+    }
+
+    /// Takes the checkpoints that this process has attached without a run. If the job has no position yet, those of this
+    /// run count as opened.
+    #[doc(hidden)]
+    pub fn record_attached_readers(&self, handles: &[ReaderHandle]) {
+        let own_handles = handles.iter().filter(|handle| handle.container.matches_container(self.get_container()));
+        self.get_lifecycle().update_state(|state| state.record_initial_opens(own_handles.map(|handle| handle.attempt)));
+    }
 }
 
 impl CheckpointReader {
     /// Joins a checkpoint that another process opened, without any request. It is safe from retention while that
-    /// process keeps it open, or after [`Self::protect`].
+    /// process keeps it open, or after [`Self::protect`]. It moves no job's position, so restart with [`Run::attach_reader`].
     pub fn attach(pool: &Pool, handle: ReaderHandle) -> Result<Self> {
         let ReaderHandle { container, attempt, snapshot, head, restored_version } = handle;
         let shared = Arc::new(SharedReader { head: OnceCell::new_with(head), ..SharedReader::default() });

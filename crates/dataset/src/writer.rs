@@ -90,6 +90,18 @@ impl WriterHandle {
     }
 }
 
+impl crate::Run {
+    /// Like [`CheckpointWriter::attach`]. An attempt of this run becomes the job's position if it completes.
+    pub fn attach_writer(&self, handle: WriterHandle) -> Result<CheckpointWriter> {
+        let own_attempt = handle.container.matches_container(self.get_container()).then_some(handle.attempt);
+        let writer = CheckpointWriter::attach(self.get_container().get_pool(), handle)?;
+        if let Some(attempt) = own_attempt {
+            self.get_lifecycle().update_state(|state| state.record_attached_attempt(attempt));
+        }
+        Ok(writer)
+    }
+}
+
 impl CheckpointWriter {
     /// Joins the attempt that another process began, without any request. Dropping its last clone outside a spawned task
     /// blocks until its part of a shared commit is stored.

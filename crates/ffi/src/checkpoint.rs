@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use epochstore_dataset::{BeginOptions, CheckpointReader, CheckpointWriter, ReaderHandle, WriterHandle};
+use epochstore_dataset::{BeginOptions, ReaderHandle, WriterHandle};
 
 use crate::arguments::{has_flag, read_slice, reset_output, store_export};
 use crate::handles::{
@@ -137,15 +137,14 @@ pub unsafe extern "C" fn epochstore_attach_checkpoint(
 ) -> c_int {
     run_call(|| {
         let (checkpoint, run) = (reset_output("checkpoint", checkpoint, 0)?, get_run(run)?);
-        let pool = run.get_container().get_pool();
         // SAFETY: the crate's contract.
         *checkpoint = insert_entry(match unsafe { read_slice("buffer", buffer.cast::<u8>(), length) }? {
             [WRITER_TAG, bytes @ ..] => {
-                Entry::Writer(run.open(async |_| CheckpointWriter::attach(pool, WriterHandle::decode(bytes)?))?)
+                Entry::Writer(run.open(async |run| run.attach_writer(WriterHandle::decode(bytes)?))?)
             }
-            [READER_TAG, bytes @ ..] => Entry::Reader(Reader::new(
-                run.open(async |_| CheckpointReader::attach(pool, ReaderHandle::decode(bytes)?))?,
-            )),
+            [READER_TAG, bytes @ ..] => {
+                Entry::Reader(Reader::new(run.open(async |run| run.attach_reader(ReaderHandle::decode(bytes)?))?))
+            }
             _ => return Err(reject_argument(format!("the buffer of length={length} is not an exported checkpoint"))),
         });
         Ok(())

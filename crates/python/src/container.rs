@@ -70,6 +70,13 @@ impl NativeContainer {
         block_on(py, async || self.0.import_position(position))
     }
 
+    fn record_attached_readers(&self, py: Python<'_>, handles: Vec<Vec<u8>>) -> PyResult<()> {
+        block_on(py, async || {
+            let handles = handles.iter().map(|handle| epochstore_dataset::ReaderHandle::decode(handle));
+            handles.collect::<Result<Vec<_>, _>>().map(|handles| self.0.record_attached_readers(&handles))
+        })
+    }
+
     fn get_compression(&self) -> &'static str {
         self.get_container().get_options().compression.get_name()
     }

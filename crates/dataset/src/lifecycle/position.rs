@@ -17,6 +17,8 @@ pub(crate) struct Position {
     last_committed: Option<AttemptId>,
     /// The checkpoints that the job has opened since its last commit, each with the count of commits started before.
     opened: BTreeMap<AttemptId, u64>,
+    /// The last attempt of another job that this one has attached to, with the count of commits started before.
+    attached: Option<(AttemptId, u64)>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -52,7 +54,16 @@ impl Position {
         }
         // Two suffice for an unknown base, and bound the size.
         let opened = self.opened.keys().take(1).chain(self.opened.keys().next_back());
-        Self { opened: opened.map(|checkpoint| (*checkpoint, 0)).collect(), ..*self }
+        Self { opened: opened.map(|checkpoint| (*checkpoint, 0)).collect(), attached: None, ..*self }
+    }
+
+    pub(super) fn is_initial(&self) -> bool {
+        matches!(self.location, Location::Initial)
+    }
+
+    /// The attempt counts as the job's own commit if it is complete at the job's next beginning.
+    pub(super) fn record_attached_attempt(&mut self, attempt: AttemptId, commit_index: u64) {
+        self.attached = Some((attempt, commit_index));
     }
 
     pub(super) fn record_open(&mut self, checkpoint: AttemptId, commit_count: u64) {
@@ -61,6 +72,7 @@ impl Position {
     }
 
     pub(super) fn record_named_base(&mut self, base: Option<AttemptId>) {
+        self.attached = None;
         self.location = base.map_or(Location::Start, Location::Explicit);
     }
 
@@ -79,6 +91,11 @@ impl Position {
         step: i64,
         checkpoints: &[AttemptId],
     ) -> Result<Option<AttemptId>, UnknownBase> {
+        if let Some((attempt, commit_index)) = self.attached.take()
+            && checkpoints.binary_search(&attempt).is_ok()
+        {
+            self.record_commit(attempt, commit_index);
+        }
         match self.location {
             Location::Initial => self.location = checkpoints.last().copied().map_or(Location::Start, Location::Assumed),
             Location::Undecided => return Err(UnknownBase::CopiedDuringAttempt),

@@ -1,0 +1,18 @@
+# A restart through an attached reader did not move the job's position
+
+**Found by** a model's test of MPI jobs that use two communicators.
+
+**Symptom.** All ranks opened step 10 of 10 and 20, and began step 25 on a communicator with another rank 0. The unwritten elements of its
+incremental variable came from step 20. A Python process that read a pickled checkpoint did the same.
+
+**Cause.** Only `Run::open_checkpoint` recorded an open. The other processes' runs had no position, which means the latest checkpoint.
+
+**Fix.** `Run::attach_reader`, which C and Fortran use, records the open. That alone would refuse a correct job whose root changes later, because the
+new root would stay at the restart. So an attempt from `Run::attach_writer` counts as the job's commit if it is complete at the next beginning.
+
+A pickled checkpoint has no run. The process remembers those that it has used, and a job without a position counts them as opened. Those that the process
+has opened itself do not count: a second run handle must leave the position as it is, and mpi4py's broadcast returns a copy on the root too.
+
+A process that gets the values by other means, such as a broadcast of arrays, cannot learn of the restart. It must name the base.
+
+**Tests.** Cases `mpi_open_on_other_root_loses_position`, `unpickled_restart_loses_position` and `mpi_changed_root_keeps_position`.
