@@ -37,3 +37,4 @@ pub use decoded_replica::{DecodedReplica, find_newest_replica};
 pub use fault::InjectedFault;
 pub use host::GroupHost;
 pub use memory::MemoryBudget;
+pub use message::find_image_bytes;

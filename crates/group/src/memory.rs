@@ -64,6 +64,11 @@ impl MemoryBudget {
         self.replica_bytes.load(Ordering::Relaxed) + self.fragment_count.load(Ordering::Relaxed) * FRAGMENT_ENTRY_BYTES
     }
 
+    /// Returns the part of the estimated usage that the index replicas have.
+    pub fn get_replica_bytes(&self) -> u64 {
+        self.replica_bytes.load(Ordering::Relaxed)
+    }
+
     /// Records how many fragments the server's targets store.
     pub fn set_fragment_count(&self, fragment_count: u64) {
         self.fragment_count.store(fragment_count, Ordering::Relaxed);

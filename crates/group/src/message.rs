@@ -159,6 +159,16 @@ pub(crate) enum Demand {
     AbortIfIdle(Epoch),
 }
 
+/// Returns the size of the whole image if the peer message `message` has a chunk of one.
+pub fn find_image_bytes(message: &Bytes) -> Option<u64> {
+    match PeerMessage::decode(message).ok()?.0 {
+        PeerMessage::Install { chunk, .. }
+        | PeerMessage::FetchReply { chunk, .. }
+        | PeerMessage::Backfill { chunk, .. } => Some(chunk.total_bytes),
+        _ => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use epochstore_fuzzing::{CHANGED_ENCODING_MESSAGE, compute_encoding_digest};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A part of an image. An empty chunk asks only for the receiver's progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ImageChunk {
-    total_bytes: u64,
+    pub total_bytes: u64,
     offset: u64,
     bytes: Bytes,
 }

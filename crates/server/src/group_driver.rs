@@ -1,11 +1,12 @@
 //! Runs one target's [`GroupHost`]: feeds it events in batches and carries out its actions.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, Now};
+use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, MemoryBudget, Now, find_image_bytes};
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
 use epochstore_pool::REPEATED_MESSAGE_BYTES_MAX;
@@ -15,8 +16,8 @@ use epochstore_protocol::{
 };
 use epochstore_transport::{Connector, Responder};
 use foldhash::HashMap;
-use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::devices::{ReplicaStore, TargetSelector};
@@ -29,6 +30,12 @@ const BATCH_INPUT_COUNT_MAX: usize = 1024;
 const NOTIFICATION_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 1..=512);
 /// How often an idle driver checks whether exhausted log space has been freed.
 const LOG_LEVEL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// With indexes or an incoming image of this size, whose decoding takes about 0.3 s, a driver leaves the network thread.
+const DEDICATED_THREAD_BYTES_MIN: u64 = 32 << 20;
+/// Smaller peer messages are not examined for an image, whose chunks have 1 MiB.
+const CHUNK_MESSAGE_BYTES_MIN: usize = 64 << 10;
+/// A network thread waits for the host only until the driver's batch has lasted this long.
+const BATCH_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Work for a driver.
 pub(crate) enum Input {
@@ -40,16 +47,56 @@ pub(crate) enum Input {
 
 /// The shared end of a driver.
 pub(crate) struct DriverHandle {
-    pub(crate) host: Mutex<GroupHost>,
+    host: Mutex<GroupHost>,
+    pub(crate) memory_budget: Arc<MemoryBudget>,
+    batch: Mutex<BatchState>,
     /// Bounded by its producers: the transport limits outstanding requests, each peer limits its unacknowledged
     /// messages, and every other input answers an action of the host.
     inputs: mpsc::UnboundedSender<Input>,
 }
 
+/// What readers need while the driver holds the host.
+#[derive(Default)]
+struct BatchState {
+    /// `None` between batches.
+    start_time: Option<Instant>,
+    has_refused_reader: bool,
+    /// The groups that have had an [`Action::GroupChanged`], which include the served ones.
+    changed_groups: BTreeSet<GroupId>,
+}
+
 impl DriverHandle {
     pub(crate) fn new(host: GroupHost) -> (Self, mpsc::UnboundedReceiver<Input>) {
         let (inputs, receiver) = mpsc::unbounded_channel();
-        (Self { host: Mutex::new(host), inputs }, receiver)
+        let memory_budget = host.get_memory_budget().clone();
+        (Self { host: Mutex::new(host), memory_budget, batch: Mutex::default(), inputs }, receiver)
+    }
+
+    /// Returns `None` during a long batch, as for a large image, in which the groups serve nothing. The caller's thread
+    /// must keep answering connections. The driver then reports a change of each served group.
+    pub(crate) fn lock_host(&self) -> Option<MutexGuard<'_, GroupHost>> {
+        self.host.try_lock().or_else(|| {
+            loop {
+                let mut batch = self.batch.lock();
+                let batch_duration = batch.start_time.map_or(Duration::ZERO, |time| time.elapsed());
+                let Some(timeout) = BATCH_WAIT_TIMEOUT.checked_sub(batch_duration) else {
+                    batch.has_refused_reader = true;
+                    return None;
+                };
+                drop(batch);
+                if let Some(host) = self.host.try_lock_for(timeout) {
+                    return Some(host);
+                }
+            }
+        })
+    }
+
+    /// During a long batch, the result can include groups that are not served.
+    pub(crate) fn list_served_groups(&self) -> Vec<GroupId> {
+        match self.lock_host() {
+            Some(host) => host.list_served_groups(),
+            None => self.batch.lock().changed_groups.iter().copied().collect(),
+        }
     }
 
     pub(crate) fn submit(&self, input: Input) {
@@ -91,6 +138,9 @@ pub(crate) struct GroupDriver {
     handle: Arc<DriverHandle>,
     replicas: ReplicaStore,
     start_time: Instant,
+    /// Whether the driver runs on the only network thread, and is to leave it for a large index.
+    is_on_network_thread: bool,
+    has_large_image: bool,
     last_token: u64,
     responders: HashMap<u64, Responder>,
     command_replies: HashMap<u64, oneshot::Sender<Result<Vec<Result<()>>>>>,
@@ -106,6 +156,8 @@ impl GroupDriver {
             handle,
             replicas,
             start_time: Instant::now(),
+            is_on_network_thread: false,
+            has_large_image: false,
             last_token: 0,
             responders: HashMap::default(),
             command_replies: HashMap::default(),
@@ -117,19 +169,34 @@ impl GroupDriver {
 
     /// On a server with several data threads the driver gets a thread of its own. Encoding a large index then delays no
     /// connection, and no commit waits in a run queue behind fragments.
-    pub(crate) fn start(self, receiver: mpsc::UnboundedReceiver<Input>) -> Result<()> {
-        if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-            tokio::spawn(self.run(receiver));
+    /// With one data thread it gets that only for a large index, because each commit then passes between two threads.
+    pub(crate) fn start(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+        if Handle::current().runtime_flavor() != RuntimeFlavor::CurrentThread {
+            let _ = spawn_driver_thread()?.send((self, receiver));
             return Ok(());
         }
-        let spawn_thread = |runtime: Runtime| {
-            thread::Builder::new().name("group-driver".to_owned()).spawn(move || runtime.block_on(self.run(receiver)))
-        };
-        let thread = Builder::new_current_thread().enable_all().build().and_then(spawn_thread);
-        thread.map(drop).map_err(|error| Error::Io(format!("cannot start a group driver thread: {error}")))
+        tokio::spawn(async move {
+            self.is_on_network_thread = true;
+            self.run(&mut receiver).await;
+            self.is_on_network_thread = false;
+            match spawn_driver_thread() {
+                Ok(sender) => drop(sender.send((self, receiver))),
+                Err(error) => {
+                    tracing::warn!(%error, "a large index stays on the network thread");
+                    self.run(&mut receiver).await;
+                }
+            }
+        });
+        Ok(())
     }
 
-    async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
+    fn needs_dedicated_thread(&self) -> bool {
+        self.is_on_network_thread
+            && (self.has_large_image || self.handle.memory_budget.get_replica_bytes() >= DEDICATED_THREAD_BYTES_MIN)
+    }
+
+    /// Returns between two batches, once the driver needs a dedicated thread.
+    async fn run(&mut self, receiver: &mut mpsc::UnboundedReceiver<Input>) {
         let mut placements = self.context.view.watch_placement();
         let mut catalogs = self.context.view.node.watch_catalog();
         let mut conditions = self.context.selector.watch_conditions();
@@ -139,7 +206,7 @@ impl GroupDriver {
         let mut inputs = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
         let mut is_timer_set = false;
-        loop {
+        while !self.needs_dedicated_thread() {
             tokio::select! {
                 biased;
                 _ = receiver.recv_many(&mut inputs, BATCH_INPUT_COUNT_MAX) => {}
@@ -191,11 +258,22 @@ impl GroupDriver {
         let handle = self.handle.clone();
         let log_level = self.replicas.get_log_level();
         let mut host = handle.host.lock();
+        handle.batch.lock().start_time = Some(Instant::now());
         host.handle_event(now, Event::Usage(Resource::LogSpace, log_level));
         inputs.filter_map(|input| self.register_input(input)).for_each(|event| host.handle_event(now, event));
         host.flush(now);
         while let Some(action) = host.poll_action() {
             self.execute_action(action);
+        }
+        let has_refused_reader = {
+            let mut batch = handle.batch.lock();
+            batch.start_time = None;
+            std::mem::take(&mut batch.has_refused_reader)
+        };
+        if has_refused_reader {
+            host.list_served_groups()
+                .into_iter()
+                .for_each(|group| self.context.maintenance.handle_group_changed(group));
         }
         let poll_deadline = (log_level > UsageLevel::Available).then(|| now.monotonic + LOG_LEVEL_POLL_INTERVAL);
         host.get_deadline().into_iter().chain(poll_deadline).min().map(|deadline| self.start_time + deadline)
@@ -206,7 +284,15 @@ impl GroupDriver {
         self.last_token += 1;
         let token = self.last_token;
         Some(match input {
-            Input::Event(event) => event,
+            Input::Event(event) => {
+                if let Event::Peer { message, .. } = &event
+                    && self.is_on_network_thread
+                    && message.len() >= CHUNK_MESSAGE_BYTES_MIN
+                {
+                    self.has_large_image |= find_image_bytes(message) >= Some(DEDICATED_THREAD_BYTES_MIN);
+                }
+                event
+            }
             Input::Request { group, request, responder } => {
                 self.responders.insert(token, responder);
                 Event::Request { token, group, request }
@@ -258,7 +344,10 @@ impl GroupDriver {
             }
             Action::RaisePoolTime(time) => self.context.view.node.raise_time(time),
             Action::StripesFreed { scope, stripes } => self.context.maintenance.handle_stripes_freed(scope, stripes),
-            Action::GroupChanged(group) => self.context.maintenance.handle_group_changed(group),
+            Action::GroupChanged(group) => {
+                self.handle.batch.lock().changed_groups.insert(group);
+                self.context.maintenance.handle_group_changed(group);
+            }
             Action::QuotaRefused { container, write_bytes } => {
                 self.context.maintenance.handle_quota_refusal(container, write_bytes);
             }
@@ -294,5 +383,26 @@ impl GroupDriver {
                 messages = rest;
             }
         }
+    }
+}
+
+/// Starts a thread that runs the driver which it receives.
+fn spawn_driver_thread() -> Result<oneshot::Sender<(GroupDriver, mpsc::UnboundedReceiver<Input>)>> {
+    let (sender, receiver) = oneshot::channel::<(GroupDriver, _)>();
+    let (result_sender, result_receiver) = std::sync::mpsc::channel();
+    // The thread owns its runtime, because a task must not drop one.
+    let run_thread = move || match Builder::new_current_thread().enable_all().build() {
+        Err(error) => drop(result_sender.send(error)),
+        Ok(runtime) => {
+            drop(result_sender);
+            if let Ok((mut driver, mut inputs)) = receiver.blocking_recv() {
+                runtime.block_on(driver.run(&mut inputs));
+            }
+        }
+    };
+    let thread = thread::Builder::new().name("group-driver".to_owned()).spawn(run_thread);
+    match thread.err().or_else(|| result_receiver.recv().ok()) {
+        Some(error) => Err(Error::Io(format!("cannot start a group driver thread: {error}"))),
+        None => Ok(sender),
     }
 }

@@ -29,13 +29,15 @@ impl LocalHosts {
 
 impl GroupHosts for LocalHosts {
     fn inspect_group(&self, group: GroupId, visit: &mut dyn FnMut(LeaderView<'_>)) {
-        if let Some(view) = self.get_driver(group).host.lock().get_leader_view(group) {
+        if let Some(host) = self.get_driver(group).lock_host()
+            && let Some(view) = host.get_leader_view(group)
+        {
             visit(view);
         }
     }
 
     fn list_served_groups(&self) -> Vec<GroupId> {
-        self.0.iter().flat_map(|driver| driver.host.lock().list_served_groups()).collect()
+        self.0.iter().flat_map(|driver| driver.list_served_groups()).collect()
     }
 
     fn propose_command(
@@ -53,7 +55,7 @@ impl GroupHosts for LocalHosts {
     }
 
     fn get_memory_budget(&self) -> Arc<MemoryBudget> {
-        self.0[0].host.lock().get_memory_budget().clone()
+        self.0[0].memory_budget.clone()
     }
 
     fn set_pressure(&self, retention_pressure: RetentionPressure) {
