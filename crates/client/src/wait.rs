@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, GroupId, Request, VOTER_COUNT};
+use epochstore_protocol::{Epoch, GroupId, Request, ServerId, ServerState, VOTER_COUNT};
 use tokio::time::{Instant, sleep};
 
 use crate::maintenance_window::describe_ending_window;
@@ -58,7 +58,12 @@ impl Pool {
         let (start_time, mut work) = (Instant::now(), None);
         let get_remaining_time = || timeout.saturating_sub(start_time.elapsed());
         let mut find_obstacle = |status: &PoolStatus| {
-            let obstacle = find_serving_obstacle(status).or_else(|| {
+            // A draining server that is still needed shows as misplaced stripes. Too many to be marked down may be silent.
+            let is_draining =
+                |id| status.servers.iter().any(|server| server.id == id && server.state == ServerState::Draining);
+            let silent_servers =
+                Vec::from_iter(status.unresponsive_servers.iter().copied().filter(|&id| !is_draining(id)));
+            let obstacle = find_obstacle_with_silent_servers(status, &silent_servers).or_else(|| {
                 let (clock, now) = (self.get_session().get_clock(), Instant::now());
                 work.get_or_insert_with(|| AwaitedWork::new(status, now)).find_obstacle(status, clock, now)
             });
@@ -101,8 +106,12 @@ impl Pool {
 }
 
 pub(crate) fn find_serving_obstacle(status: &PoolStatus) -> Option<String> {
-    if let Some(server) = status.unresponsive_servers.first() {
-        return Some(format!("{} servers do not answer, first server {server}", status.unresponsive_servers.len()));
+    find_obstacle_with_silent_servers(status, &status.unresponsive_servers)
+}
+
+fn find_obstacle_with_silent_servers(status: &PoolStatus, silent_servers: &[ServerId]) -> Option<String> {
+    if let Some(server) = silent_servers.first() {
+        return Some(format!("{} servers do not answer, first server {server}", silent_servers.len()));
     }
     if status.service_leader.is_none() {
         return Some("the pool service has no leader".into());

@@ -77,6 +77,14 @@ impl DownCounts {
         results.min().unwrap_or(0)
     }
 
+    /// Returns an upper bound of the down servers within the limit, whichever they are.
+    pub fn compute_down_count_bound(&self) -> usize {
+        let (count_max, domain_sizes) =
+            (self.compute_down_count_max(), self.0.iter().map(|counts| counts.server_count));
+        let count_with_domain = count_max - 1 + domain_sizes.max().unwrap_or(0);
+        count_max.max(count_with_domain.min((self.count_servers() / 2).saturating_sub(PARITY_COUNT_MIN)))
+    }
+
     fn count_down_servers(&self) -> usize {
         self.0.iter().map(|counts| counts.down_count).sum()
     }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PARITY_COUNT_MIN, PoolMap, Result};
+use epochstore_protocol::{
+    DownCounts, Error, PARITY_COUNT_MIN, PoolMap, Result, ServerEntry, ServerState, VOTER_COUNT,
+};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -116,11 +118,36 @@ impl SurveyResults {
     }
 
     /// Returns how many more of the reachable servers of `map` must answer before it counts as the newest map.
-    pub fn count_missing_answers(&self, map: &PoolMap) -> usize {
-        let reachable = map.servers.iter().filter(|entry| entry.is_reachable());
-        let answer_count = reachable.clone().filter(|entry| self.answers.contains_key(&entry.address)).count();
-        compute_required_answer_count(reachable.count()).saturating_sub(answer_count)
+    pub fn count_missing_answers(&self, map: &PoolMap, membership: &Membership) -> usize {
+        let has_draining_voter =
+            membership.nodes().any(|(_, host)| map.get_server(host.server).is_none_or(is_draining));
+        count_missing_answers(map, has_draining_voter, |entry| self.answers.contains_key(&entry.address))
     }
+}
+
+fn is_draining(entry: &ServerEntry) -> bool {
+    entry.state == ServerState::Draining
+}
+
+/// Either enough reachable servers must answer, or enough of those that are not draining.
+fn count_missing_answers(
+    map: &PoolMap,
+    has_draining_voter: bool,
+    has_answered: impl Fn(&ServerEntry) -> bool,
+) -> usize {
+    let count_servers = |is_counted: &dyn Fn(&ServerEntry) -> bool| {
+        let servers = map.servers.iter().filter(|entry| entry.is_reachable() && is_counted(entry));
+        (servers.clone().count(), servers.filter(|entry| has_answered(entry)).count())
+    };
+    let (server_count, answer_count) = count_servers(&|_| true);
+    let (up_count, up_answer_count) = count_servers(&|entry| !is_draining(entry));
+    // Draining servers raise the limit of those that can be marked down, and so miss later maps. The answers must
+    // outnumber those and two old disks. If they include every voter, three have each later entry in their logs.
+    let outdated_count_max = DownCounts::new(map, &[]).compute_down_count_bound() + PARITY_COUNT_MIN;
+    let sufficient_count = if has_draining_voter || up_count < VOTER_COUNT { usize::MAX } else { up_count };
+    let required_up_count = compute_required_answer_count(up_count).max(sufficient_count.min(outdated_count_max + 1));
+    let missing_count = compute_required_answer_count(server_count).saturating_sub(answer_count);
+    missing_count.min(required_up_count.saturating_sub(up_answer_count))
 }
 
 fn compute_required_answer_count(server_count: usize) -> usize {
@@ -137,4 +164,45 @@ async fn survey_server(node: &Node, address: &str) -> Result<Survey> {
     }
     let is_same_history = node.view.get_state().publication.descends_from(survey.known);
     is_same_history.then_some(survey).ok_or_else(|| Error::Corrupt(format!("server {address} has another history")))
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{NewServer, PoolId, PoolRequest};
+
+    use super::*;
+    use crate::PoolState;
+
+    /// Returns the least count of answers from servers that are up with which a pool starts without its draining ones.
+    fn find_required_count(
+        up_count: usize,
+        draining_count: usize,
+        domain_size: usize,
+        has_draining_voter: bool,
+    ) -> Option<usize> {
+        let create_server = |index| NewServer {
+            address: format!("127.0.0.1:{}", 1000 + index),
+            fault_domain: format!("rack{}", index / domain_size),
+        };
+        let servers = (0..up_count + draining_count).map(create_server).collect();
+        let mut state = PoolState::new(PoolId(1));
+        state.execute_request(Duration::ZERO, &PoolRequest::Format { servers, group_count: 8 }).unwrap();
+        let mut map = state.build_assigned_map().unwrap();
+        map.servers[up_count..].iter_mut().for_each(|entry| entry.state = ServerState::Draining);
+        let has_answered =
+            |entry: &ServerEntry, count| map.servers[..count].iter().any(|up| up.address == entry.address);
+        (0..=up_count)
+            .find(|&count| count_missing_answers(&map, has_draining_voter, |entry| has_answered(entry, count)) == 0)
+    }
+
+    #[test]
+    fn a_start_without_draining_servers_needs_more_answers_than_servers_can_be_outdated() {
+        assert_eq!(find_required_count(14, 0, 1, false), Some(8));
+        assert_eq!(find_required_count(7, 7, 1, false), Some(6));
+        // Ten servers can be marked down, or 13 with a rack of four.
+        assert_eq!(find_required_count(20, 20, 1, false), Some(13));
+        assert_eq!(find_required_count(20, 20, 4, false), Some(16));
+        assert_eq!(find_required_count(5, 35, 1, false), Some(5));
+        assert_eq!(find_required_count(5, 35, 1, true), None);
+    }
 }
