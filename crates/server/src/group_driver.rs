@@ -47,7 +47,8 @@ pub(crate) enum Input {
 
 /// The shared end of a driver.
 pub(crate) struct DriverHandle {
-    host: Mutex<GroupHost>,
+    /// A network thread must use [`Self::lock_host`].
+    pub(crate) host: Mutex<GroupHost>,
     pub(crate) memory_budget: Arc<MemoryBudget>,
     batch: Mutex<BatchState>,
     /// Bounded by its producers: the transport limits outstanding requests, each peer limits its unacknowledged
