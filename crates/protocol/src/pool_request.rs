@@ -43,6 +43,8 @@ pub struct UpdateAttempt {
     pub call: u64,
     /// The count of the call's earlier attempts.
     pub index: u32,
+    /// Drawn before this transmission. The service refuses it after a conflicting update with a higher ticket.
+    pub ticket: Option<Ticket>,
 }
 
 /// A version of the pool service's state. A pool that was restored from an earlier backup does not continue it.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{
-    Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest, Request, Response,
-    Result, ServerId, ServerInstance, StripeScope, UpdateAttempt, draw_random_id,
+    CheckpointChange, Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest,
+    Request, Response, Result, ServerId, ServerInstance, StripeScope, Ticket, UpdateAttempt, draw_random_id,
 };
 use epochstore_transport::{Payload, Reply, ReplyFuture};
 use tokio::time::Instant;
@@ -134,8 +134,9 @@ impl Session {
     /// Sends a request to the pool service, through any server.
     pub async fn call_pool(&self, request: PoolRequest) -> Result<PoolReply> {
         let is_update = is_update(&request);
+        let needs_ticket = needs_ticket(&request);
         let mut request = match is_update {
-            true => Request::PoolUpdate(request, UpdateAttempt { call: draw_random_id()?, index: 0 }),
+            true => Request::PoolUpdate(request, UpdateAttempt { call: draw_random_id()?, index: 0, ticket: None }),
             false => Request::Pool(request),
         };
         let mut retrier = Retrier::new(self, "a pool service request");
@@ -145,8 +146,21 @@ impl Session {
         let error = loop {
             let map_version = self.shared.maps.get_version();
             let contact = self.shared.maps.choose_contact(failed_contact.as_deref());
+            let mut is_sent = false;
             let reply = match &contact {
-                Some(address) => retrier.run_attempt(self.call_contact(address, &request)).await,
+                Some(address) => {
+                    let send_request = async {
+                        if needs_ticket && let Request::PoolUpdate(_, attempt) = &mut request {
+                            match self.draw_update_ticket(address).await? {
+                                Ok(ticket) => attempt.ticket = Some(ticket),
+                                Err(error) => return Ok(Err(error)),
+                            }
+                        }
+                        is_sent = true;
+                        self.call_contact(address, &request).await
+                    };
+                    retrier.run_attempt(send_request).await
+                }
                 None => Ok(Err(Error::Unavailable(format!("map_version={map_version} has no reachable server")))),
             };
             if is_update
@@ -161,11 +175,11 @@ impl Session {
                 Ok(Err(error @ Error::NoSpace(_))) if is_update => return Err(error),
                 Ok(Err(error)) => error,
                 Err(timed_out) => {
-                    may_be_applied = true;
+                    may_be_applied |= is_sent;
                     break timed_out.into();
                 }
             };
-            may_be_applied |= contact.is_some() && is_ambiguous(&error);
+            may_be_applied |= is_sent && is_ambiguous(&error);
             if matches!(error, Error::Disconnected { .. }) && !self.shared.maps.is_following_server() {
                 // All servers of the cached map may have been removed, and only a fetch tries the seeds.
                 self.request_map(MapVersion(0));
@@ -295,6 +309,14 @@ impl Session {
         }
     }
 
+    async fn draw_update_ticket(&self, address: &str) -> Result<Result<Ticket>, TimedOut> {
+        let reply = self.call_contact(address, &Request::Pool(PoolRequest::DrawTicket)).await?;
+        Ok(reply.and_then(|reply| match reply.response {
+            Response::Pool(PoolReply::Ticket(ticket)) => Ok(ticket),
+            response => Err(make_unexpected_reply_error("a request for a ticket", &response)),
+        }))
+    }
+
     async fn call_contact(&self, address: &str, request: &Request) -> Result<Result<Reply>, TimedOut> {
         let shared = &*self.shared;
         let (send_time, start_time) = (shared.watchdog.get_active_time(), Instant::now());
@@ -350,6 +372,28 @@ pub(crate) fn make_unexpected_reply_error(request_name: &str, reply: &impl std::
 fn set_map_version(request: &mut Request, placement: &Placement) {
     if let Request::Group { map_version, .. } | Request::Fragment { map_version, .. } = request {
         *map_version = placement.get_map().version;
+    }
+}
+
+/// Returns whether a late `request` could undo a later one. Other updates are monotonic, expire, or have a condition.
+fn needs_ticket(request: &PoolRequest) -> bool {
+    match request {
+        PoolRequest::ChangeCheckpoint { change, .. } => !matches!(change, CheckpointChange::ApplyRetention { .. }),
+        PoolRequest::Drain(_)
+        | PoolRequest::Exclude(_)
+        | PoolRequest::Reintegrate(_)
+        | PoolRequest::SetWeight(..)
+        | PoolRequest::BeginMaintenance(..)
+        | PoolRequest::EndMaintenance(_)
+        | PoolRequest::CreateContainer { .. }
+        | PoolRequest::DeleteContainer(_)
+        | PoolRequest::RenameContainer(..)
+        | PoolRequest::SetQuota { .. }
+        | PoolRequest::SetCompression { .. }
+        | PoolRequest::RecordSnapshot { .. }
+        | PoolRequest::RenewSnapshot { .. }
+        | PoolRequest::DeleteSnapshot { .. } => true,
+        _ => false,
     }
 }
 

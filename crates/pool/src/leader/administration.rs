@@ -6,16 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Error, PoolMap, PoolReply, PoolRequest, Result, SERVER_COUNT_MIN, ServerId, ServerState, UpdateAttempt, VOTER_COUNT,
+    Error, PoolMap, PoolReply, PoolRequest, Result, SERVER_COUNT_MIN, ServerId, ServerState, VOTER_COUNT,
 };
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
+use super::update_order::OrderedUpdate;
 use super::{Leader, list_voter_servers};
 use crate::detector::is_answering_pings;
 use crate::node::Node;
-use crate::raft::Operation;
+use crate::raft::{LoggedAttempt, Operation};
 use crate::state::make_unformatted_error;
 use crate::{PoolState, Sender};
 
@@ -29,7 +30,8 @@ impl Leader {
         node: &Arc<Node>,
         sender: Sender,
         request: PoolRequest,
-        attempt: Option<UpdateAttempt>,
+        attempt: Option<LoggedAttempt>,
+        order: Option<&OrderedUpdate>,
     ) -> Result<PoolReply> {
         let exclusive = self.exclusion_lock.lock().await;
         // This precedes the checks, so that a late attempt cannot succeed after the caller has seen a refusal.
@@ -52,7 +54,7 @@ impl Leader {
                 self.check_exclusion_during_maintenance(servers)?;
                 self.wait_for_remaining_servers(servers).await?;
                 self.wait_for_voter_replacement(node, servers, ServerState::Draining).await?;
-                let reply = self.exclude_servers(node, sender, servers.clone()).await?;
+                let reply = self.exclude_servers(node, sender, servers.clone(), order).await?;
                 drop(exclusive);
                 return self.wait_for_voter_replacement(node, servers, ServerState::Excluded).await.map(|()| reply);
             }
@@ -63,7 +65,7 @@ impl Leader {
         if matches!(request, PoolRequest::Extend(_) | PoolRequest::SetWeight(..) | PoolRequest::BeginMaintenance(..)) {
             self.create_table().await?;
         }
-        self.commit_request(sender, request, None, replacement).await
+        self.commit_request(sender, request, None, order, replacement).await
     }
 
     pub(super) fn build_assigned_map(&self) -> Result<PoolMap> {

@@ -5,11 +5,13 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{PoolReply, PoolRequest, Result, UpdateAttempt, get_monotonic_time, get_unix_time};
+use epochstore_protocol::{PoolReply, PoolRequest, Result, get_monotonic_time, get_unix_time};
+use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
-use crate::raft::{Command, LogId, LoggedRequest, Operation, convert_raft_error};
+use super::update_order::OrderedUpdate;
+use crate::raft::{Command, LogId, LoggedAttempt, LoggedRequest, Operation, convert_raft_error};
 use crate::state::ServerChange;
 use crate::{PoolState, Sender};
 
@@ -35,8 +37,15 @@ impl ClockBase {
 
 impl Leader {
     pub(super) async fn commit_operation(&self, operation: Operation) -> Result<PoolReply> {
+        self.commit_in_order(operation, None).await
+    }
+
+    async fn commit_in_order(&self, operation: Operation, order: Option<&OrderedUpdate>) -> Result<PoolReply> {
         let has_lasting_effect = operation.has_lasting_effect();
-        let (log_id, reply) = self.commit_on_quorum(operation).await?;
+        let time = self.get_rebased_time().await?;
+        // No other task of this runtime's only thread runs between the admission and the command's entry into Raft's queue.
+        order.into_iter().try_for_each(|update| self.admit_update(update))?;
+        let (log_id, reply) = unconstrained(self.commit_command(Command { time, operation })).await?;
         if has_lasting_effect {
             self.wait_for_replication(log_id).await?;
         }
@@ -48,14 +57,15 @@ impl Leader {
         &self,
         sender: Sender,
         request: PoolRequest,
-        attempt: Option<UpdateAttempt>,
+        attempt: Option<LoggedAttempt>,
+        order: Option<&OrderedUpdate>,
         change: Option<ServerChange>,
     ) -> Result<PoolReply> {
         // There is no pool time before `Format`.
         let get_own_time = || if self.clock.is_started() { self.clock.get_time() } else { get_unix_time() };
         let wall_time_seconds = self.clock.estimate_wall_time().unwrap_or_else(get_own_time).as_secs();
         let request = LoggedRequest { sender, request, attempt, change, wall_time_seconds };
-        self.commit_operation(Operation::ExecuteRequest(Box::new(request))).await
+        self.commit_in_order(Operation::ExecuteRequest(Box::new(request)), order).await
     }
 
     pub(super) async fn commit_on_quorum(&self, operation: Operation) -> Result<(LogId, PoolReply)> {

@@ -14,6 +14,7 @@ mod replication;
 mod speed;
 mod table;
 mod unused;
+mod update_order;
 mod voters;
 
 use std::sync::Arc;
@@ -37,7 +38,7 @@ use self::lifetimes::{ClockBase, EXPIRY_INTERVAL_MIN};
 use crate::coalescer::Coalescer;
 use crate::message::{LeaderRequest, encode_reply};
 use crate::node::Node;
-use crate::raft::{Membership, Operation, PeerHealth, Raft, StateMachine, VoterId, convert_raft_error};
+use crate::raft::{LoggedAttempt, Membership, Operation, PeerHealth, Raft, StateMachine, VoterId, convert_raft_error};
 use crate::state::{BranchId, UNKNOWN_BRANCH, make_unformatted_error};
 use crate::timekeeping::start_clock;
 use crate::view::LeaderHint;
@@ -69,6 +70,7 @@ pub(crate) struct Leader {
     pin_created: Notify,
     pin_renewals: Mutex<abandoned_pins::PinRenewals>,
     ticket_count: AtomicU64,
+    update_order: Mutex<update_order::UpdateOrder>,
     client_count: AtomicU64,
     /// The last map version whose placement table has needed no change.
     balanced_version: AtomicU64,
@@ -104,6 +106,7 @@ impl Leader {
             pin_created: Notify::new(),
             pin_renewals: Mutex::new(abandoned_pins::PinRenewals::new(Instant::now())),
             ticket_count: AtomicU64::new(0),
+            update_order: Mutex::default(),
             client_count: AtomicU64::new(0),
             balanced_version: AtomicU64::new(0),
         };
@@ -164,6 +167,8 @@ impl Leader {
         request: PoolRequest,
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
+        let order = self.order_update(&request, attempt)?;
+        let (attempt, order) = (attempt.map(LoggedAttempt::from), order.as_ref());
         match request {
             PoolRequest::Extend(_)
             | PoolRequest::Drain(_)
@@ -172,7 +177,7 @@ impl Leader {
             | PoolRequest::BeginMaintenance(..)
             | PoolRequest::EndMaintenance(_)
             | PoolRequest::SetWeight(..) => {
-                let reply = self.change_servers(node, sender, request, attempt).await?;
+                let reply = self.change_servers(node, sender, request, attempt, order).await?;
                 // The administrator may stop servers next.
                 self.remove_expired_poll_sets(node).await;
                 Ok(reply)
@@ -225,7 +230,7 @@ impl Leader {
                 })
             }
             PoolRequest::Format { .. } => {
-                let reply = self.commit_request(sender, request, None, None).await?;
+                let reply = self.commit_request(sender, request, None, None, None).await?;
                 self.wait_for_all_voters().await.map(|()| reply)
             }
             request => {
@@ -241,7 +246,7 @@ impl Leader {
                     self.pin_renewals.lock().record_renewal(Instant::now(), container, token);
                 }
                 let is_revocation = matches!(request, PoolRequest::RevokeCredential(_));
-                let result = self.commit_request(sender, request, attempt, None).await;
+                let result = self.commit_request(sender, request, attempt, order, None).await;
                 if creates_pin {
                     self.pin_created.notify_one();
                 }

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Leader;
 use super::table::run_computation;
+use super::update_order::OrderedUpdate;
 use crate::node::Node;
 use crate::state::ServerChange;
 use crate::{PoolState, Sender};
@@ -35,9 +36,10 @@ impl Leader {
         node: &Arc<Node>,
         sender: Sender,
         servers: Vec<ServerId>,
+        order: Option<&OrderedUpdate>,
     ) -> Result<PoolReply> {
         let commit_exclusion =
-            |servers, change| self.commit_request(sender, PoolRequest::Exclude(servers), None, change);
+            |servers, change| self.commit_request(sender, PoolRequest::Exclude(servers), None, order, change);
         let (connector, deadline) = (node.create_connector(), Instant::now() + SETTLE_TIMEOUT);
         loop {
             let map = self.get_map()?;

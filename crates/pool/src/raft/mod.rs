@@ -25,11 +25,12 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     ContainerId, CredentialId, Error, GroupConfiguration, GroupId, MapVersion, PoolReply, PoolRequest, RequestToken,
-    ServerId, UpdateAttempt,
+    ServerId,
 };
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use attempts::LoggedAttempt;
 pub(crate) use log_file::LOG_FILE_NAME;
 pub(crate) use log_store::read_membership;
 pub(crate) use loss_evidence::describe_stored_state;
@@ -84,9 +85,9 @@ pub(crate) enum Operation {
     /// Before disk format 6, the operator accepts that groups lose the records that their remaining index replicas lack.
     ForgetLogPositions,
     /// Refused after a later attempt of the same call.
-    BeginAttempt(UpdateAttempt),
+    BeginAttempt(LoggedAttempt),
     /// `BeginAttempt`, and if that succeeds, `ExecuteAs`.
-    ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
+    ExecuteAttempt(Caller, PoolRequest, LoggedAttempt),
     ChangeServers(ServerChange),
     /// `RecoverState` with these arguments, or else `ForgetLogPositions`. Unlike those, it deletes all commit candidates,
     /// and records which logs are given up.
@@ -111,7 +112,7 @@ pub(crate) struct LoggedRequest {
     pub sender: Sender,
     pub request: PoolRequest,
     /// The request is refused after a later attempt of the same call.
-    pub attempt: Option<UpdateAttempt>,
+    pub attempt: Option<LoggedAttempt>,
     /// What the leader's checks have made of the request. It is applied instead.
     pub change: Option<ServerChange>,
     /// The median of the servers' wall clocks.

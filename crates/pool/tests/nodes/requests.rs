@@ -184,7 +184,7 @@ async fn late_attempt_does_not_undo_a_later_update() {
     let (container, node) = (cluster.create_container("storm").await.id, cluster.get_node(0));
     let set_quota = |limit_bytes, call, index| {
         let request = PoolRequest::SetQuota { container, limit_bytes: Some(limit_bytes) };
-        node.execute_request_as(Sender::SERVER, request, Some(UpdateAttempt { call, index }))
+        node.execute_request_as(Sender::SERVER, request, Some(UpdateAttempt { call, index, ticket: None }))
     };
     set_quota(10, 1, 1).await.unwrap();
     set_quota(20, 2, 0).await.unwrap();
@@ -193,12 +193,42 @@ async fn late_attempt_does_not_undo_a_later_update() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_update_does_not_undo_a_later_call() {
+    let cluster = Cluster::start(6).await;
+    let (container, node) = (cluster.create_container("storm").await.id, cluster.get_node(0));
+    let draw_attempt = async || {
+        let Ok(PoolReply::Ticket(ticket)) = node.execute_request(PoolRequest::DrawTicket).await else { panic!() };
+        Some(UpdateAttempt { call: ticket.sequence, index: 0, ticket: Some(ticket) })
+    };
+    let set_quota = |limit_bytes| PoolRequest::SetQuota { container, limit_bytes };
+    let rename_container = |name: &str| PoolRequest::RenameContainer(container, name.into());
+    let creation = PoolRequest::CreateContainer { token: 7, name: "gale".into(), options: Default::default() };
+    for (late_request, later_request) in [
+        (set_quota(Some(10)), set_quota(None)),
+        (PoolRequest::Drain(vec![ServerId(5)]), PoolRequest::Reintegrate(vec![ServerId(5)])),
+        (rename_container("calm"), rename_container("gale")),
+        (creation, PoolRequest::DeleteContainer(container)),
+    ] {
+        let late_attempt = draw_attempt().await;
+        node.execute_request_as(Sender::SERVER, later_request, draw_attempt().await).await.unwrap();
+        let result = node.execute_request_as(Sender::SERVER, late_request.clone(), late_attempt).await;
+        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{late_request:?} has returned {result:?}");
+    }
+    assert_eq!(node.execute_request(PoolRequest::ListContainers).await, Ok(PoolReply::Containers(Vec::new())));
+    assert_eq!(cluster.get_map(0).servers[5].state, ServerState::Up);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn late_attempt_of_a_refused_extension_adds_no_server() {
     let cluster = Cluster::start(5).await;
     let make_server = |port| NewServer { address: format!("127.0.0.1:{port}"), fault_domain: "rack".into() };
     let extend_pool = |ports: &[u16], call, index| {
         let request = PoolRequest::Extend(ports.iter().copied().map(make_server).collect());
-        cluster.get_node(0).execute_request_as(Sender::SERVER, request, Some(UpdateAttempt { call, index }))
+        cluster.get_node(0).execute_request_as(
+            Sender::SERVER,
+            request,
+            Some(UpdateAttempt { call, index, ticket: None }),
+        )
     };
     let sockets = [(); 3].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     let ports = sockets.each_ref().map(|socket| socket.local_addr().unwrap().port());
