@@ -45,7 +45,9 @@ def check_behaviour(pool):
     helper_path = Path(query_pkg_config("--variable=sourcedir")) / "epochstore_mpi.c"
     program_path = compile_program("mpicc", "model.c", SOURCE, helper_path, *get_link_flags())
     result = run_process("mpirun", "-n", 2, program_path, check=False)
-    assert_equal(list_complete_steps(run), [10, 11, 12], f"the steps after the output {result.stdout + result.stderr!r}")
+    assert_equal(
+        list_complete_steps(run), [10, 11, 12], f"the steps after the output {result.stdout + result.stderr!r}"
+    )
     with run.open_checkpoint(12) as checkpoint:
         assert_equal(checkpoint["soil"][:].tolist(), [11, 12, 10, 10], "step 12")
     return "each step continues the one before"

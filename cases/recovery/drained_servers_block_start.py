@@ -30,7 +30,8 @@ def check_behaviour(pool):
     result = pool.run_command("wait", "--timeout", 20, check=False)
     lines = [line for index in remaining_servers for line in servers.read_log(index).splitlines() if "cause=" in line]
     assert_true(
-        result.returncode == 0, f"the pool does not start: {result.stderr} {[line.partition('cause=')[2] for line in lines[-1:]]}"
+        result.returncode == 0,
+        f"the pool does not start: {result.stderr} {[line.partition('cause=')[2] for line in lines[-1:]]}",
     )
     verify_checkpoint(pool.open_run(), 1)
     return "the pool started"

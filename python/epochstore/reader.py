@@ -43,7 +43,7 @@ _BOUNDING_BYTES_MAX = 256 << 20
 # Upper bound of the variables that stay open for unpickled handles, of which Dask makes one per task.
 _ATTACHED_VARIABLE_COUNT_MAX = 1024
 
-# By id, step and epoch, the handle of each checkpoint that this process has attached, or `None` if it opened that first.
+# By id, step and epoch, the handle of each checkpoint that this process has attached. `None` if it opened that first.
 _attached_handles: dict[tuple[int, int, int], bytes | None] = {}
 
 
