@@ -276,6 +276,20 @@ def test_text_read_is_refused_if_its_position_is_lost(run: epochstore.Run, encod
         assert file.read() == "1\ntwo\n"
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fsspec/fsspec-repeated-text-read.md")
+def test_cached_text_read_can_be_repeated_after_a_failure(run: epochstore.Run) -> None:
+    tree, text = FileSystem(run), "0123456789" * 2000
+    tree.pipe("file", text.encode())
+    with tree.open("file", "r", cache_type="none") as file:
+        first_character = file.read(1)
+        failure = mock.patch.object(
+            file.buffer._file, "_read_range", side_effect=epochstore.UnavailableError("injected")
+        )
+        with failure, pytest.raises(epochstore.UnavailableError):
+            file.readline()
+        assert len(first_character + file.readline()) == len(text)
+
+
 def test_read_of_a_detached_text_file_is_refused(run: epochstore.Run) -> None:
     FileSystem(run).pipe("file", b"a")
     file = FileSystem(run).open("file", "r")

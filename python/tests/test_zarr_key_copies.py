@@ -261,6 +261,28 @@ def test_copy_during_an_append_is_refused(run: epochstore.Run, layout: str) -> N
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
+def test_download_during_a_reverted_append_has_no_outer_elements(run: epochstore.Run, tmp_path: Path) -> None:
+    def download_during_append(source: str, target: str, **options: Any) -> None:
+        if not source.endswith("c/2/1"):
+            return download_file(source, target, **options)
+        append = DistributedAppend([Resize(array._async_array, OUTER_SHAPE, deletes_chunks=True)])
+        sync(append.store_markers())
+        append.stop_renewal()
+        with set_context(append_generation, append.generations[array.path]):
+            zarr.Array(_zarr_shapes.copy_with_shape(array._async_array, OUTER_SHAPE))[5, 3] = VALUES[5, 3]
+        download_file(source, target, **options)
+        sync(append.abort_writes())
+
+    array, file_system = create_array(open_url_store(run, "data.zarr"), VALUES[INNER_REGION], "chunks"), FileSystem(run)
+    download_file = file_system.get_file
+    with mock.patch.object(file_system, "get_file", download_during_append):
+        file_system.get("data.zarr/g/a", str(tmp_path / "a"), recursive=True)
+    copy = zarr.open_array(tmp_path / "a")
+    copy.resize(OUTER_SHAPE)
+    assert copy[5, 3] == EXPECTED_VALUES[5, 3]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
 @pytest.mark.parametrize("source", ["local", "shrink", "append"])
 def test_separately_copied_boundary_chunk_has_no_outer_elements(
     run: epochstore.Run, tmp_path: Path, source: str

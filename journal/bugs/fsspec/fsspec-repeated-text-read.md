@@ -11,7 +11,8 @@ If they differ, or if the encoding is not UTF-8, ASCII or Latin-1, reads raise `
 **Rejected**, by reading. Refusing all reads after a failure leaves a loop over lines no position to seek to. Reporting the end of the file to the wrapper
 makes it decode a partial character.
 
-**Limit.** A cached or compressed text file has the plain wrapper, and still skips characters.
+**Limit.** A cached or compressed text file has the plain wrapper, and still skips characters, as a local file does after `EIO`. No fix was tried
+(`test_cached_text_read_can_be_repeated_after_a_failure`).
 
 **Tests.** `test_text_read_can_be_repeated_after_any_failure`, `test_text_read_is_refused_if_its_position_is_lost`, `test_read_of_a_detached_text_file_is_refused`.
 Case: `text_read_retry_drops_characters`.

@@ -7,6 +7,8 @@
 **Fix.** An assignment, an append and a resize give their handle a new token.
 
 **Still external.** A write through another handle, or through a worker's copy of this one, changes no token. An array has no version that covers its chunks,
-and a new token at each tokenization would make the tokens of one object nondeterministic. Neither was tried. Open the array again.
+and one would make all its writers contend. Open the array again.
+
+**Tried.** A token that changes at each pickling gave the right values on a memory store. But with Dask's `tokenize.ensure-deterministic`, every `from_zarr` raised `TokenizationError`.
 
 **Tests.** `test_written_handle_gets_new_dask_keys`, and the expected failure `test_write_through_another_handle_changes_the_dask_keys`.

@@ -47,6 +47,6 @@ A mount's reader that opened the array before a shrink gets `EINVAL` for the tru
 and also refuses a copy during a change of attributes. Comparing only the shapes would miss a shrink and a growth, and comparing with an epoch would depend on the writers' clocks.
 
 **Not covered.** Separate calls, or a copy from a mount, that exclude the flag still copy the outer elements of boundary chunks, and such a copy can overlap the commit of a shape.
-That is external, because it opens each file as a reader does; copy from a snapshot. An append that begins and is reverted within one call changes no document, so the call can copy its boundary values.
+That is external, because it opens each file as a reader does; copy from a snapshot. An append that begins and is reverted within one call changes no document, so the call can copy its boundary values (`test_download_during_a_reverted_append_has_no_outer_elements`).
 
 **Tests.** `zarr_local_growth_after_killed_resize`, `upgraded_zarr_copy_shows_truncated_values`, `zarr_download_mixes_shapes`, `test_zarr_key_copies.py`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
