@@ -31,8 +31,6 @@ const POLL_DELAY_MIN: Duration = Duration::from_millis(2);
 const POLL_DELAY_MAX: Duration = Duration::from_secs(1);
 /// How long a writer waits for the stored result of an attempt that another process has ended. It names the cause.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Identifies a server's refusal of a discarded history, in an error that quotes the last failure of its retries.
-const HISTORY_REFUSAL_TEXT: &str = "which this client has seen; if the pool was restored";
 
 /// The part of an attached handle in a shared commit.
 pub(crate) struct BackgroundClose {
@@ -267,5 +265,5 @@ pub(crate) fn is_transient(error: &Error) -> bool {
 
 /// One server that refuses this client's history may only lag. A refusal at the end of a whole timeout is permanent.
 fn can_outage_end(error: &Error) -> bool {
-    is_outage(error) && !error.to_string().contains(HISTORY_REFUSAL_TEXT)
+    is_outage(error) && !epochstore_protocol::Error::from(error.clone()).is_history_refusal()
 }

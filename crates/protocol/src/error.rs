@@ -5,7 +5,11 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Generation, GroupId, MapVersion};
+use crate::{CatalogVersion, Epoch, Generation, GroupId, MapVersion};
+
+/// The end of the message of [`Error::from_discarded_history`].
+const DISCARDED_HISTORY_TEXT: &str =
+    "which this client has seen; if the pool was restored or formatted again, restart the client";
 
 /// The result of an epochstore operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -136,6 +140,16 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns a server's refusal of a client that has seen a `catalog_version` which the server's history lacks.
+    pub fn from_discarded_history(catalog_version: CatalogVersion) -> Self {
+        Self::Unavailable(format!("the server lacks catalog_version={catalog_version}, {DISCARDED_HISTORY_TEXT}"))
+    }
+
+    /// Returns whether this is [`Self::from_discarded_history`], or a timeout that quotes it as the last failure.
+    pub fn is_history_refusal(&self) -> bool {
+        self.to_string().contains(DISCARDED_HISTORY_TEXT)
+    }
+
     /// Returns the error for a call that may already have changed something when this error ended it.
     pub fn mark_possibly_applied(self) -> Self {
         match self {

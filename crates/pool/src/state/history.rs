@@ -101,11 +101,7 @@ impl History {
         let Branch { id: branch, base_catalog_version, .. } = self.get_last_branch();
         match known {
             Some(known) if !self.contains_catalog(known.catalog_version, known.branch) => {
-                Err(Error::Unavailable(format!(
-                    "the server lacks catalog_version={}, which this client has seen; if the pool was restored or \
-                 formatted again, restart the client",
-                    known.catalog_version
-                )))
+                Err(Error::from_discarded_history(known.catalog_version))
             }
             _ => Ok(HistoryStamp {
                 catalog_version: CatalogVersion(base_catalog_version.0.saturating_add(1)),
