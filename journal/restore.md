@@ -56,6 +56,8 @@ starts again. A candidate could get the horizon, which [no longer happens](bugs/
   differs from a pool in which that time has not passed yet (`early_clocks_reissue_discarded_epoch`).
 - An epoch that a program computes from a time between the pool's last write and its restart is refused.
 - A count above 1 is taken for exact unless more writers have closed. If a restore loses exactly the surplus writers, the commit succeeds
-  (`restore_drops_uncounted_writer`). The marker detected that if the restore copied files. Refusing it needs the failure of every
-  shared attempt after a power loss.
+  (`restore_drops_uncounted_writer`). The marker detected that if the restore copied files. Refusing it always needs the failure of
+  every shared attempt after a power loss. An owner that keeps contacting the pool would see most discarded histories: a prototype with a
+  request every 0.25 s refused that case in 5 of 5 runs. It is not in the library yet. It misses an owner that is cut off, and needs a
+  session of its own, because servers refuse every later request of one that has seen such a history.
 - A group keeps [every gap](bugs/recovery/dropped-restart-gaps.md), at 20 bytes each.

@@ -58,6 +58,7 @@ class ProcessState:
         self._connections: dict[tuple[str, ConnectionOptions], tuple[object, _native.Pool]] = {}
         self._attempt_connections: dict[bytes, _native.Pool] = {}
         self._attempt_groups: dict[bytes, _native.HandleGroup] = {}
+        self._report_threads: dict[bytes, threading.Thread] = {}
         self._open_readers: set[_native.Reader] = set()
         self._cleanup_deadlines: dict[_native.Task, float] = {}
         self._exit_finalizer: multiprocessing.util.Finalize[None] | None = None
@@ -122,6 +123,22 @@ class ProcessState:
         self._cleanup_deadlines[task] = time.monotonic() + _CLEANUP_TIMEOUT_SECONDS
         return task
 
+    def start_failure_report(self, handle: bytes, store_report: Callable[[], None]) -> None:
+        """Call `store_report` in a thread, unless the attempt `handle` has one. The exit waits briefly for it."""
+
+        def run_report() -> None:
+            try:
+                store_report()
+            finally:
+                self._report_threads.pop(handle, None)
+
+        self.register_exit_handler()
+        thread = threading.Thread(target=run_report, daemon=True)
+        if self._report_threads.setdefault(handle, thread) is thread:
+            # The caller's error must not be replaced if the process cannot start a thread.
+            with contextlib.suppress(RuntimeError):
+                thread.start()
+
     def register_exit_handler(self) -> None:
         """Make the exit release readers, and wait for commits and cleanups."""
         if self._exit_finalizer is None:
@@ -143,9 +160,14 @@ class ProcessState:
         for reader in self._open_readers.copy():
             self.release_reader(reader)
         deadlines, self._cleanup_deadlines = self._cleanup_deadlines, {}
+        report_deadline = time.monotonic() + _CLEANUP_TIMEOUT_SECONDS
         self.finish_commits()
         for task, deadline in deadlines.items():
             _wait_until_deadline(task, deadline)
+        for thread in filter(threading.Thread.is_alive, self._report_threads.copy().values()):
+            thread.join(max(0.0, report_deadline - time.monotonic()))
+        # Both exit handlers can run in one process.
+        self._report_threads.clear()
 
 
 def fail_exit() -> None:

@@ -24,7 +24,7 @@ def format_type_name(dtype: DTypeLike) -> str:
         return STRING_TYPE_NAME
     try:
         parsed = np.dtype(dtype)
-    except TypeError as error:
+    except (TypeError, SyntaxError) as error:
         raise InvalidArgumentError(f"dtype={dtype!r} is not a NumPy data type") from error
     return _format_parsed_type(parsed)
 

@@ -94,8 +94,7 @@ def import_netcdf(
         batches = collections.deque(_iter_batches(plan))
         worker_count = min(worker_count, len(batches))
         native = run._get_native().begin_import(step, take_over)
-        # A worker has one `with` block per batch, and each batch's result is collected before the commit.
-        native.set_writer_count(1)
+        native.set_writer_count(1 + worker_count)
         with CheckpointWriter(run.pool, step, native) as checkpoint:
             checkpoint.attrs.update(plan.attrs)
             for name, variable in plan.variables.items():
@@ -216,13 +215,15 @@ def _import_batches(
 ) -> None:
     def dispatch_batches(worker: Worker) -> None:
         batch = first_batches[worker]
+        worker.call_function(_enter_worker_block, checkpoint)
         while True:
             worker.call_function(_import_batch, path, checkpoint, batch)
             try:
                 batch = batches.popleft()
             except IndexError:
-                worker.kill_process()
-                return
+                break
+        worker.call_function(_exit_worker_block)
+        worker.kill_process()
 
     first_batches = {worker: batches.popleft() for worker in workers}
     _map_workers(dispatch_batches, workers)
@@ -240,6 +241,9 @@ def _map_workers(function: Callable[[Worker], ResultT], workers: list[Worker]) -
 
 
 # The functions below run in worker processes.
+
+# Holds one `with` block around all batches, so that the commit counts the worker as finished only after the last.
+_worker_block = contextlib.ExitStack()
 
 
 def _plan_tree(tree: Tree) -> tuple[CheckpointPlan, BlockReaders]:
@@ -265,6 +269,14 @@ def _open_source(path: str) -> tuple[CheckpointPlan, BlockReaders, dict[str, Fil
 def _plan_import(path: str) -> tuple[CheckpointPlan, dict[str, FileVersion]]:
     plan, _, file_versions = _open_source(path)
     return plan, file_versions
+
+
+def _enter_worker_block(checkpoint: CheckpointWriter) -> None:
+    _worker_block.enter_context(checkpoint)
+
+
+def _exit_worker_block() -> None:
+    _worker_block.close()
 
 
 def _import_batch(path: str, checkpoint: CheckpointWriter, batch: _Batch) -> None:

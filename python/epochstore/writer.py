@@ -46,7 +46,7 @@ from epochstore._types import (
     parse_type_name,
 )
 from epochstore.decomposition import Decomposition
-from epochstore.errors import CommitPendingError, Error, InvalidArgumentError
+from epochstore.errors import CommitPendingError, Error, InvalidArgumentError, OutcomeUnknownError, UnavailableError
 
 if TYPE_CHECKING:
     from epochstore.pool import Pool
@@ -56,6 +56,8 @@ ParametersT = ParamSpec("ParametersT")
 ResultT = TypeVar("ResultT")
 
 _BLOCK_POLL_INTERVAL_SECONDS = 0.005
+_REPORT_RETRY_DELAY_SECONDS = 1.0
+_OUTAGE_ERRORS = (UnavailableError, OutcomeUnknownError)
 
 
 class CheckpointInfo(NamedTuple):
@@ -504,6 +506,17 @@ class CheckpointWriter(Handle[_LocalWriter]):
             local.native.fail_call(message)
         elif not local.has_ended:
             local.native.record_interruption()
+        if isinstance(error, _OUTAGE_ERRORS) and self._owner_id != get_process_state().writer_id:
+            get_process_state().start_failure_report(self._handle, lambda: self._report_after_outage(message))
+
+    def _report_after_outage(self, reason: str) -> None:
+        """Attach if necessary, and store the failure as soon as the pool answers."""
+        with contextlib.suppress(Error):
+            while True:
+                with contextlib.suppress(*_OUTAGE_ERRORS):
+                    self._get_native().native.start_failure_report(reason).get_result()
+                    return
+                time.sleep(_REPORT_RETRY_DELAY_SECONDS)
 
     def _fail_attempt(self, exception: BaseException, should_abort: bool) -> None:
         try:
@@ -544,8 +557,8 @@ class _WorkerView(CheckpointWriter):
     def _get_native(self) -> _LocalWriter:
         return self._original._get_native()
 
-    def _get_group(self) -> _native.HandleGroup:
-        return self._original._get_group()
+    def _fail_call(self, error: BaseException) -> None:
+        self._original._fail_call(error)
 
 
 class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
@@ -669,6 +682,8 @@ def _guard_zero_copy_buffers(writer: _native.Writer) -> Iterator[None]:
 def _encode_attributes(
     variable_names: Sequence[str | None], attributes: Mapping[str, Any]
 ) -> list[tuple[str | None, str, Any]]:
+    if not hasattr(attributes, "items"):
+        raise InvalidArgumentError(f"the attributes must be a mapping, not a {type(attributes).__name__}")
     encoded = [(name, encode_attribute(name, value)) for name, value in attributes.items()]
     return [(owner, name, value) for owner in variable_names for name, value in encoded]
 

@@ -55,6 +55,19 @@ def test_failed_write_fails_the_commit(
             later_call()
 
 
+def test_argument_of_a_wrong_type_changes_nothing(run: epochstore.Run) -> None:
+    with run.begin_checkpoint(1) as checkpoint:
+        for call in (
+            lambda: checkpoint.attrs.update([("units", "K")]),
+            lambda: checkpoint.define("v", 1, "i8", attrs=[("units", "K")]),
+            lambda: checkpoint.define("v", 1, "i4,(2"),
+        ):
+            with pytest.raises(epochstore.InvalidArgumentError):
+                call()
+        checkpoint.define("v", 1, "i8")[:] = 1
+    assert run.open_checkpoint()["v"][0] == 1
+
+
 @pytest.mark.parametrize("error_class", [MemoryError, epochstore.UnavailableError, epochstore.InvalidArgumentError])
 @pytest.mark.parametrize("key", [slice(None), [0]])
 def test_failed_start_fails_the_wait_for_gets(

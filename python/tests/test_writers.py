@@ -297,3 +297,21 @@ def test_commit_waits_for_the_block_of_a_thread(
         has_entered.wait()
     if not should_fail:
         assert run.open_checkpoint()["v"][0] == 1
+
+
+def test_block_that_ends_during_another_copys_put_counts_the_worker(run: epochstore.Run) -> None:
+    def write_after_block(message: bytes) -> None:
+        class ValueWithBlock:
+            def __array__(self, dtype: object = None, copy: object = None) -> np.ndarray:
+                put_in_block(pickle.loads(message))
+                return np.array(2)
+
+        variable = pickle.loads(message)
+        variable[1] = ValueWithBlock()
+        # The pool counts this process, and has no open stream of it.
+        variable[2] = 3
+
+    checkpoint = run.begin_checkpoint(1, writer_count=2)
+    run_worker(write_after_block, pickle.dumps(checkpoint.define("v", 3, "i8")))
+    with pytest.raises(epochstore.ConditionFailedError, match="1 writers have written again"):
+        checkpoint.commit()

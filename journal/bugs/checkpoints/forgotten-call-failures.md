@@ -21,6 +21,10 @@ succeed. Such a handle now stores its failure: within the call, or after an outa
 its failure with the process's other copies. A signal handler can take no lock, so it stores the handle in one atomic variable, which the next call reads.
 If handlers leave two different handles there, all open ones fail.
 
+**Corrections.** A model's test of this fix found two faults. A Python worker that could not attach in an outage stored nothing unless it made another call, so its normal exit
+after the outage lost the failure (`worker_exits_after_outage`). A thread now attaches and stores it, and the exit waits up to 3 s for that thread. Attributes that were no
+mapping, and a malformed dtype, raised `AttributeError` and `SyntaxError`, and so failed the commit (`test_argument_of_a_wrong_type_changes_nothing`).
+
 **Limits.** Python takes `ValueError`, `TypeError`, `IndexError` and `OverflowError` for refused arguments, also if a lazy array raises them. A writer that never
 reaches the pool again is detected only by the writer count.
 

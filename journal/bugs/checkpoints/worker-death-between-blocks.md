@@ -14,11 +14,24 @@ of losing data in a rare one. A block around the others protects them, also that
 | Only `close()` counts | It breaks the manual's worker with one block, and every process pool. |
 | A worker confirms at its exit, or answers the commit while it lives | Every worker would poll, each commit would wait for the slowest poll, and a correct worker that ends with `os._exit` or is terminated by its pool would fail it. |
 | The same refusal for Rust's `close` | Built first. It refused the simulator's ranks, which use that call's right to write again. `close_permanently` gives the protection, and C and Fortran always have it. |
+| A reopened writer only makes the commit require every element | A run in which no worker reaches its second block would skip that check. Omitting the count always applies it, so the error recommends that. |
 | The worker's later put raises | It does not know whether the owner will use a shared commit, which is safe. |
 
 **Limit.** If the kill precedes the second block, that one run still commits (`worker_dies_after_its_block`). This matters for a program whose second block is rare.
+A repetition killed one of 1 or 3 workers, each with four handles, at random times:
 
-**Cost.** A process pool with a count above 1 must give 1, as the manual says. The NetCDF import now does, so it no longer survives a restart of the whole pool.
+| the worker's program | incomplete commits in 0.6.0 | with the refusal | refusals without a kill |
+|---|---|---|---|
+| four blocks in sequence | 23 of 41 | 3 of 36, all with one worker | 16 of 16 |
+| one thread with a block, three without, and a final `close()` | 3 of 44 | 0 of 36 | 11 of 16 |
+| threads within one block, threads without blocks and a final `close()`, or a shared commit | 0 of 118 | 0 of 92 | 0 of 63 |
+
+**Cost.** A process pool with a count above 1 must omit it, or give 1 for partial variables, as the manual says. Whether a worker whose threads have blocks of their own
+is refused depends on their timing, so it needs a block around them too.
 One appended variant of a stored record.
 
-**Test.** `test_counted_worker_cannot_write_after_its_block`.
+**Corrections.** The error first recommended a count of 1, which detects neither a missing worker nor a missing element. The NetCDF import took that count, and so failed
+after any restart of the whole pool. Each of its workers now has one block around its batches. A block that ended during another copy's put counted the process, but
+did not enable the refusal, because only its own handle knew of the count.
+
+**Tests.** `test_counted_worker_cannot_write_after_its_block`, `test_block_that_ends_during_another_copys_put_counts_the_worker` and `import_survives_pool_restart`.

@@ -213,7 +213,7 @@ impl CloseSet {
             Some(format!(
                 "{} writers have written again after a `with` block or close() had counted them as finished, so \
                  writer_count={writer_count} cannot detect their death; put one `with` block around all puts of a \
-                 process, use a shared commit, or give writer_count=1 and collect every task's result",
+                 process, use a shared commit, or omit writer_count and write every element",
                 self.reopened_count
             ))
         } else {

@@ -15,7 +15,9 @@ pub struct HandleGroup {
     outputs: Mutex<Vec<Weak<Output>>>,
     failure: OnceLock<Error>,
     /// Whether a write after a close that has counted the writer fails a commit with a writer count.
-    pub(super) is_close_final: bool,
+    is_close_final: bool,
+    /// Whether any handle has closed with the writer's id.
+    has_writer_id: AtomicBool,
     /// Whether a close outside all blocks has counted the writer as finished.
     pub(super) has_counted_close: AtomicBool,
     /// Whether the pool has the writer's [`WriterState::Reopened`](crate::format::WriterState::Reopened).
@@ -47,8 +49,14 @@ impl HandleGroup {
         outputs.push(Arc::downgrade(output));
     }
 
-    pub(super) fn has_open_block(&self) -> bool {
-        self.list_outputs().iter().any(|output| output.has_open_block())
+    /// Records a handle's close. One with the writer's id counts the writer once the last block of any handle has closed.
+    pub(super) fn record_close(&self, has_writer_id: bool) {
+        if self.is_close_final
+            && (self.has_writer_id.fetch_or(has_writer_id, Ordering::SeqCst) || has_writer_id)
+            && !self.list_outputs().iter().any(|output| output.has_open_block())
+        {
+            self.has_counted_close.store(true, Ordering::SeqCst);
+        }
     }
 
     fn list_outputs(&self) -> Vec<Arc<Output>> {

@@ -226,9 +226,8 @@ impl Output {
         if let Some(writer_id) = writer_id.filter(|_| self.has_writer_count) {
             self.pending_close.lock().set_writer_id(writer_id, self.is_closed.load(Ordering::SeqCst));
         }
-        if self.group.is_close_final && self.pending_close.lock().has_writer_id() && !self.group.has_open_block() {
-            self.group.has_counted_close.store(true, Ordering::SeqCst);
-        }
+        let has_writer_id = self.pending_close.lock().has_writer_id();
+        self.group.record_close(has_writer_id);
         let Err(error) = self.run_flush(slot, !self.is_owner && !self.has_open_block()).await else { return Ok(()) };
         // Another handle of this writer has let the shared commit start, and has closed this one's streams before that.
         let own_count = usize::from(self.is_committing.load(Ordering::SeqCst));
