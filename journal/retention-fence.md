@@ -30,5 +30,6 @@ They were compared by reasoning.
 
 ## Limits
 
-A `set_retention` that fails or is killed can have stored its setting without the fence, until it is repeated. The fences are not in the servers'
+A `set_retention` that fails or is killed can have stored its setting without the fence, until it is repeated. A deletion that is delayed
+across it then follows the earlier count, as the case `killed_keep_allows_delayed_deletion` shows. The fences are not in the servers'
 copies of the catalog, so `pool recover` loses those of lost log entries.

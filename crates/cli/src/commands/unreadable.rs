@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use epochstore_client::{Container, Epoch, ObjectId, Pool, ReadPosition, Snapshot};
 use epochstore_dataset::Run;
 use epochstore_files::FileSystem;
-use epochstore_protocol::SnapshotKind;
+use epochstore_protocol::{RunMarker, SnapshotKind};
 
 use crate::output::{format_bytes, print_line, print_table, start_spinner};
 
@@ -82,13 +82,14 @@ async fn find_unreadable_items(
         let snapshot = snapshots.get(index);
         let found = match snapshot.map(|snapshot| (snapshot, SnapshotKind::parse_name(&snapshot.name))) {
             None | Some((_, SnapshotKind::User)) => name_objects(&run, snapshot, objects).await,
+            // Both end with their readers, so the operator has nothing to delete.
+            Some((_, SnapshotKind::Lease | SnapshotKind::Run(RunMarker::Deleted, _))) => continue,
             Some((snapshot, SnapshotKind::Run(_, id))) => {
                 run.list_checkpoint_objects(id, snapshot).await.map_err(Into::into).map(|required| {
                     let item = ("checkpoint", format!("step {}, id {}", id.step, id.serial));
                     Vec::from_iter((!required.is_disjoint(&objects)).then_some(item))
                 })
             }
-            Some((_, SnapshotKind::Lease)) => continue,
         };
         // Retention or a user may have deleted the snapshot meanwhile.
         if let (Err(_), Some(snapshot)) = (&found, snapshot)
