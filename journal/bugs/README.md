@@ -92,6 +92,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 - [aborted-restart-refuses-first-step](incremental/aborted-restart-refuses-first-step.md): A job that aborted its restart and deleted all checkpoints could not start with a partial write.
 - [accepted-loss-breaks-incremental](incremental/accepted-loss-breaks-incremental.md): After an accepted loss, incremental checkpoints were unreadable.
+- [attached-reader-position](incremental/attached-reader-position.md): A restart through an attached reader did not move the job's position.
 - [copied-run-position](incremental/copied-run-position.md): A forked or pickled run continued another branch.
 - [default-base](incremental/default-base.md): An attempt's base was guessed, refused or deleted.
 - [deleted-ancestor](incremental/deleted-ancestor.md): A repeated step skipped its deleted base.
@@ -254,6 +255,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [exclusion-after-crash](pool/exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
 - [host-list-domain](pool/host-list-domain.md): A fault domain after a host list applied only to its last entry.
 - [late-pool-updates](pool/late-pool-updates.md): A paused server's late update undid a later one.
+- [late-update-undoes-later-one](pool/late-update-undoes-later-one.md): A timed-out update undid later acknowledged calls.
 - [late-verdicts-beyond-parities](pool/late-verdicts-beyond-parities.md): Late servers were marked down beyond the parities.
 - [log-retransmission-pace](pool/log-retransmission-pace.md): A backup caught up at one retransmission per 250 ms.
 - [lost-campaign](pool/lost-campaign.md): A lost election left the pool without a leader for 12 s.
@@ -296,10 +298,12 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [diverged-membership](recovery/diverged-membership.md): The membership of a discarded history blocked the pool's start.
 - [diverged-voter](recovery/diverged-voter.md): A voter of a discarded history was elected.
 - [drain-trusts-old-copy](recovery/drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
+- [drained-servers-block-start](recovery/drained-servers-block-start.md): A start needed the drained servers.
 - [dropped-restart-gaps](recovery/dropped-restart-gaps.md): After 4,096 restarts, a discarded epoch returned the backup's values.
 - [flush-lost-in-restore](recovery/flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-log-positions](recovery/forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
 - [handles-after-restore](recovery/handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
+- [large-index-blocks-network-thread](recovery/large-index-blocks-network-thread.md): A large index got healthy servers marked down, and a restart never ended.
 - [last-index-replica](recovery/last-index-replica.md): A group with fewer than two logs stopped the pool for good.
 - [missing-run-marker](recovery/missing-run-marker.md): A start on full file systems hid a later restore.
 - [old-index-replicas](recovery/old-index-replicas.md): Old index replicas rolled a group back.
@@ -377,6 +381,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [checker-misses-lost-stripes](tests/checker-misses-lost-stripes.md): The checker could miss two deliberate bugs.
 - [hung-devices-test](tests/hung-devices-test.md): The test of hung devices required unreadable stripes that rebuild can prevent.
 - [lowest-python-versions](tests/lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
+- [overlap-coverage](tests/overlap-coverage.md): A test of power losses missed a situation on a busy host.
 - [overloaded-case-runner](tests/overloaded-case-runner.md): The fault cases overloaded their host.
 - [pytest-timeout](tests/pytest-timeout.md): The timeout of the Python tests asserted a speed.
 - [skipped-sync-undetected](tests/skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.

@@ -137,6 +137,14 @@ async fn overwritten_compressed_units_are_freed_by_their_handle_and_by_the_commi
     const PUT_COUNT: u64 = 12;
     let cluster = start_cluster(5);
     let (pool, whole) = (connect(&cluster).await, select_all());
+    // The stored size omits freed units, so the same puts without an overwrite give the size of the first handle's stream.
+    let reference = Run::new(pool.create_container("reference", Default::default()).await.unwrap());
+    let writer = reference.begin_checkpoint(1, LATEST).await.unwrap();
+    for seed in 0..=PUT_COUNT {
+        let elements = Field::Smooth.generate_elements(seed, &whole);
+        put_elements(&define_field(&writer, &format!("u{seed}")).await, &whole, elements, seed as usize).await;
+    }
+    let written_bytes = writer.commit().await.unwrap().stored_bytes.unwrap();
     for (name, handle_count) in [("one-handle", 1), ("two-handles", 2)] {
         let run = Run::new(pool.create_container(name, Default::default()).await.unwrap());
         let owner = run.begin_checkpoint(1, LATEST).await.unwrap();
@@ -160,7 +168,7 @@ async fn overwritten_compressed_units_are_freed_by_their_handle_and_by_the_commi
             }
             rank.close().await.unwrap();
         }
-        let written_bytes = owner.commit().await.unwrap().stored_bytes.unwrap();
+        owner.commit().await.unwrap();
         for (name, field, seed) in expected {
             let variable = run.open_checkpoint(LATEST).await.unwrap().open_variable(&name).await.unwrap();
             let mut actual = vec![0; VARIABLE_BYTES as usize];

@@ -228,11 +228,16 @@ fn run_overlapped_power_losses(seed: u64, coverage: &mut Coverage) -> std::resul
 #[test]
 fn power_losses_among_overlapping_batches_and_during_recovery_keep_acknowledged_writes() {
     let mut coverage = Coverage::default();
-    for seed in 0..get_seed_count(16) {
+    // Which batches overlap depends on the scheduling of the target's threads, so a busy host can need further seeds.
+    for seed in 0.. {
         assert_eq!(run_overlapped_power_losses(seed, &mut coverage), Ok(()), "seed={seed}");
+        let Coverage { several_batches, several_segments, interrupted_recoveries } = coverage;
+        let is_covered = several_batches > 0 && several_segments > 0 && interrupted_recoveries > 0;
+        if is_covered && seed + 1 >= get_seed_count(16) {
+            break;
+        }
+        assert!(seed < get_seed_count(16) + 200, "{coverage:?}");
     }
-    let Coverage { several_batches, several_segments, interrupted_recoveries } = coverage;
-    assert!(several_batches > 0 && several_segments > 0 && interrupted_recoveries > 0, "{coverage:?}");
 }
 
 /// A start that finds no free segment continues in the head, behind the torn batches.
