@@ -104,6 +104,12 @@ impl PoolView {
         }
     }
 
+    /// Like [`Self::admit_request`], but serves a sender whose map is newer at once. Fragments are immutable and their reader
+    /// verifies them, and a late or down server may be unable to fetch that map.
+    pub(crate) async fn admit_fragment_read(&self, version: MapVersion, group: GroupId) -> Result<()> {
+        if version > self.check_group(group)? { Ok(()) } else { self.admit_request(version, group).await }
+    }
+
     /// Checks that `group` exists, and returns the server's map version.
     pub(crate) fn check_group(&self, group: GroupId) -> Result<MapVersion> {
         let placement = self.placement.borrow();

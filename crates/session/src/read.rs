@@ -32,7 +32,7 @@ impl Session {
     }
 }
 
-/// A server that the map marks down may still answer, for example if only some servers are partitioned from it.
+/// A server that the map marks down may still answer, for example if it is overloaded, or partitioned from only some servers.
 #[derive(Clone, Copy, PartialEq)]
 enum DownHolders {
     Skip,
@@ -64,13 +64,26 @@ impl<'a> StripeRead<'a> {
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
         // The caller repeats a read that fails soon. One that has waited in queues has used up that time.
         let has_waited = || was_recoverable && watchdog.get_active_time() >= start_time + RECONNECT_TIMEOUT;
+        // The timeout counts from the session's last progress, or from `start_time` if that is later.
+        let compute_deadline = || {
+            let progress_time = watchdog.get_active_time().saturating_sub(watchdog.get_stall_duration(start_time));
+            progress_time.saturating_add(self.session.shared.options.timeout)
+        };
+        let mut deadline = None;
         // In a saturated network, connects to healthy holders time out.
         for _ in 0..RECONNECT_COUNT_MAX {
             if !matches!(result, Err(Error::DataUnreadable(_))) {
                 break;
             }
-            if has_waited() {
-                Box::pin(self.wait_for_readmission(start_time)).await;
+            if has_waited() && !self.is_recoverable() {
+                let deadline = *deadline.get_or_insert_with(compute_deadline);
+                let failures = self.failures.clone();
+                match Box::pin(self.try_down_holders(ranges, deadline)).await {
+                    // The holders get another attempt after their readmission.
+                    Err(Error::DataUnreadable(_)) => self.failures = failures,
+                    result => return result,
+                }
+                Box::pin(self.wait_for_readmission(deadline)).await;
             }
             if !self.is_recoverable() || !(self.forget_disconnections() || has_waited()) {
                 break;
@@ -78,7 +91,7 @@ impl<'a> StripeRead<'a> {
             result = Box::pin(self.run_pass(ranges, DownHolders::Skip)).await;
         }
         if matches!(result, Err(Error::DataUnreadable(_))) && self.session.find_down_indexes(self.location) != 0 {
-            result = self.run_pass(ranges, DownHolders::Try).await;
+            result = Box::pin(self.try_down_holders(ranges, deadline.unwrap_or_else(compute_deadline))).await;
         }
         result.map_err(|error| self.add_failures(error))
     }
@@ -87,13 +100,20 @@ impl<'a> StripeRead<'a> {
         self.location.shape.can_decode_without(self.session.find_down_indexes(self.location))
     }
 
-    /// Waits until enough holders are up, since congestion may have marked them down. The timeout counts from the
-    /// session's last progress before this call, or from `start_time` if that is later.
-    async fn wait_for_readmission(&self, start_time: Duration) {
+    /// Asks all holders at once. Until `deadline`, in active time, the down ones may be as late as the others.
+    async fn try_down_holders(&mut self, ranges: &[Span], deadline: Duration) -> Result<Vec<Vec<Bytes>>> {
+        let down_indexes = self.session.find_down_indexes(self.location);
+        // The map that marked a holder down has also closed its connection.
+        self.failures
+            .retain(|(index, error)| down_indexes & 1 << index == 0 || !matches!(error, Error::Disconnected { .. }));
+        let _required_holders = self.session.shared.watchdog.require_holders(&self.location.holders, deadline);
+        self.run_pass(ranges, DownHolders::Try).await
+    }
+
+    /// Waits until enough holders are up, since congestion may have marked them down. `deadline` is in active time.
+    async fn wait_for_readmission(&self, deadline: Duration) {
         let shared = &*self.session.shared;
-        let progress_time =
-            shared.watchdog.get_active_time().saturating_sub(shared.watchdog.get_stall_duration(start_time));
-        while !self.is_recoverable() && shared.watchdog.get_active_time() - progress_time < shared.options.timeout {
+        while !self.is_recoverable() && shared.watchdog.get_active_time() < deadline {
             self.session.request_map(epochstore_protocol::MapVersion(0));
             shared.events.notified().await;
         }
@@ -174,6 +194,10 @@ impl<'a> StripeRead<'a> {
         let skipped_indexes = if down_holders == DownHolders::Skip { monitor.down_indexes } else { 0 };
         iter_indexes(self.get_failed_indexes() | skipped_indexes).for_each(|index| reader.mark_unavailable(index));
         iter_indexes(monitor.bypassed_indexes).for_each(|index| reader.mark_slow(index));
+        if down_holders == DownHolders::Try {
+            // The map does not say which down holders are only late.
+            reader.plan_all_sources();
+        }
     }
 
     fn has_failures(&self) -> bool {

@@ -4,8 +4,8 @@
 //! connections, and wakes the operations that wait for replies. Timeouts are measured in *active time*, which advances
 //! only on ticks. A process that was suspended for minutes therefore resumes with its timeouts intact.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::{PROGRESS_INTERVAL_MAX, REPORT_TIMEOUT};
@@ -27,14 +27,21 @@ const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
 /// A server that has been silent for this long is lagging: stripes that wait only for it leave the in-flight budget.
 /// It need not have failed. A leader that holds a commit for a paused backup is silent too.
 pub(crate) const LAG_TIMEOUT: Duration = Duration::from_millis(150);
-/// A server that has been silent for this long is suspected, or disconnected if the map says that it is unreachable, or
-/// if the session may no longer fetch maps.
+/// A server that has been silent for this long is suspected, or disconnected if the map says that it is unreachable and no
+/// read requires it, or if the session may no longer fetch maps.
 pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
 
 /// In ascending order.
 pub(crate) type LaggingServers = Arc<[ServerId]>;
+
+/// The holders of a stripe that a read cannot decode without the down ones.
+pub(crate) struct RequiredHolders {
+    holders: Vec<ServerId>,
+    /// In active time.
+    deadline: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
@@ -48,6 +55,7 @@ pub(crate) struct Watchdog {
     lagging_servers: RwLock<LaggingServers>,
     pub map_check: MapCheck,
     queue_milliseconds: AtomicU64,
+    required_holders: parking_lot::Mutex<Vec<Weak<RequiredHolders>>>,
 }
 
 impl Watchdog {
@@ -81,6 +89,20 @@ impl Watchdog {
 
     pub fn get_lagging_servers(&self) -> LaggingServers {
         self.lagging_servers.read().clone()
+    }
+
+    /// Keeps silent connections to `holders` open although they are down, until `deadline` or until the result is dropped.
+    pub fn require_holders(&self, holders: &[ServerId], deadline: Duration) -> Arc<RequiredHolders> {
+        let required = Arc::new(RequiredHolders { holders: holders.to_vec(), deadline });
+        let mut entries = self.required_holders.lock();
+        entries.retain(|entry| entry.strong_count() > 0);
+        entries.push(Arc::downgrade(&required));
+        required
+    }
+
+    fn is_holder_required(&self, server: ServerId) -> bool {
+        let (now, entries) = (self.get_active_time(), self.required_holders.lock());
+        entries.iter().filter_map(Weak::upgrade).any(|entry| now < entry.deadline && entry.holders.contains(&server))
     }
 
     /// Returns whether the tick task must exit, and if so lets the next activity start another.
@@ -180,12 +202,13 @@ impl Session {
                 lagging_servers.push(server);
                 self.shared.data_connections.check_silence(&entry.address);
             }
-            if unresponsive_time >= SUSPICION_TIMEOUT
-                && entry.is_reachable()
-                && self.shared.maps.check_permission().is_ok()
-            {
+            if unresponsive_time < SUSPICION_TIMEOUT {
+                continue;
+            }
+            let is_permitted = self.shared.maps.check_permission().is_ok();
+            if is_permitted && entry.is_reachable() {
                 suspects.extend(map.get_instance(server).map(|instance| (instance, unresponsive_time)));
-            } else if unresponsive_time >= SUSPICION_TIMEOUT {
+            } else if !is_permitted || !self.shared.watchdog.is_holder_required(server) {
                 self.shared.data_connections.close_connections(&entry.address);
             }
         }

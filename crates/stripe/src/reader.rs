@@ -127,6 +127,12 @@ impl StripeReader {
         self.degrade_fragment(usize::from(index), Health::Slow);
     }
 
+    /// Asks every available fragment for the blocks that have to be decoded, so that the first answers suffice.
+    pub fn plan_all_sources(&mut self) {
+        let blocks = self.get_bypassed_blocks(Health::Slow);
+        self.fragments.iter_mut().for_each(|fragment| fragment.planned |= blocks);
+    }
+
     /// Returns the next request to send. Call it until it returns `None`, and again after every other call.
     pub fn poll_fetch(&mut self) -> Option<FetchPlan> {
         let get_unrequested = |fragment: &FragmentState| fragment.planned & !fragment.requested & !fragment.verified;

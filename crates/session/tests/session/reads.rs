@@ -148,6 +148,37 @@ async fn down_holders_are_tried_only_if_too_few_others_remain() {
 }
 
 #[tokio::test]
+async fn a_read_waits_for_whichever_down_holder_answers_late() {
+    let read_beside_late_holder = async |late_index: usize| {
+        let stripe = StoredStripe::store(SessionOptions::default()).await;
+        let (pool, holders) = (&stripe.pool, &stripe.location.holders[..3]);
+        holders.iter().for_each(|&holder| pool.pause_server(holder));
+        let exclude_and_resume = async {
+            // The map then ends the first fetches from all three.
+            pool.wait_until(|state| state.fetch_count >= 13).await;
+            holders.iter().for_each(|&holder| pool.lock_state().mark_down(holder));
+            stripe.session.refresh_map().await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+            pool.resume_server(holders[late_index]);
+        };
+        tokio::join!(stripe.verify_range(0, PAYLOAD_BYTES), exclude_and_resume).0.unwrap();
+    };
+    futures::future::join_all((0..3).map(read_beside_late_holder)).await;
+}
+
+#[tokio::test]
+async fn a_read_fails_if_its_down_holders_stay_silent() {
+    let options = SessionOptions { timeout: std::time::Duration::from_secs(2), ..Default::default() };
+    let stripe = StoredStripe::store(options).await;
+    for &holder in &stripe.location.holders[..3] {
+        stripe.pool.pause_server(holder);
+        stripe.pool.lock_state().mark_down(holder);
+    }
+    stripe.session.refresh_map().await.unwrap();
+    assert!(matches!(stripe.verify_range(0, 10).await, Err(Error::DataUnreadable(_))));
+}
+
+#[tokio::test]
 async fn without_hedging_a_read_stops_waiting_for_a_holder_that_is_marked_down() {
     let options = SessionOptions { hedge_delay: None, timeout: std::time::Duration::MAX, ..Default::default() };
     let stripe = StoredStripe::store(options).await;
