@@ -52,8 +52,9 @@ it after the upgrade with no command.
 ## Costs and limits
 
 - A weight or an extension also moves the fragments that earlier windows left on substitutes.
-- The tolerance returns at any imbalance, as it was always kept at any. A ninth domain of two servers beside large ones gets a ninth of the data, and `status` reports the imbalance. Added servers that
-  fill up for that reason [are avoided](bugs/storage/added-server-stops-writes.md).
+- The tolerance returns at any imbalance, as it was always kept at any. A ninth domain of two servers beside large ones gets a ninth of the data, and `status` reports the imbalance. Servers that
+  fill up for that reason [are avoided](bugs/storage/restored-tolerance-fills-servers.md).
 - A weight that is set while a server is slow leaves some fragments on that server's substitutes. So does one that 0.6.0 applied after a window on most racks. `pool reintegrate` of the recovered servers moves them.
 - The inference misses a pool of 0.6.0 that gained the tolerance only after its creation, and whose weights or removals have since left no such prefix.
-- Only the limit of two is remembered. Six to eight unequal domains can still lose the tolerance of three parities for the sake of balance.
+- Only the limit of two is remembered. Six to eight unequal domains can still lose the tolerance of three parities for the sake of balance, as six racks of four do when one server is drained.
+  Keeping a limit of three would unbalance every such pool, also one without three parities, because the planner does not know the containers.

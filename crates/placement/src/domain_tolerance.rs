@@ -59,7 +59,12 @@ fn has_tolerant_prefix(map: &PoolMap, domains: &FaultDomains) -> bool {
 
 /// Returns whether the rows of `map` lack a tolerance that they have had, and that its servers allow.
 pub(crate) fn is_tolerance_missing(map: &PoolMap, preferences: &PreferenceTable) -> bool {
-    let weights = list_weights(map, |server| has_joined(map, server) && !is_removed(map, server));
+    let mut has_slot = vec![false; map.servers.len()];
+    let members = (0..map.parameters.group_count).flat_map(|group| preferences.get_row(GroupId(group)).members);
+    members.for_each(|member| has_slot[member.0 as usize] = true);
+    // A drained server that has stopped is `Down` too, but has no slot.
+    let is_assigned = |server: ServerId| map.keeps_slots(server) || has_slot[server.0 as usize];
+    let weights = list_weights(map, |server| is_assigned(server) && !is_removed(map, server));
     let shares = Shares::new(&weights, preferences.get_domains(), map.parameters.group_count.into(), MEMBER_COUNT_MAX);
     !are_rows_tolerant(map, preferences)
         && has_had_tolerance(map, preferences)

@@ -141,6 +141,8 @@ pub struct Balance {
     pub is_excessive: bool,
     /// Whether the groups survive the failure of a fault domain, and could be balanced only by giving that up.
     pub is_caused_by_domains: bool,
+    /// The servers whose count of groups causes `is_excessive`.
+    pub overloaded_servers: Vec<ServerId>,
 }
 
 impl Balance {
@@ -155,10 +157,11 @@ impl Balance {
             group_counts[server.0 as usize] as f64 / f64::from(weights[server.0 as usize]) / slots_per_weight
         });
         let tolerated_level = shares.compute_best_level(shares.width) / 100 * TOLERATED_PERCENTAGE;
-        let is_excessive = shares.compute_highest_level(&group_counts) > tolerated_level;
+        let overloaded_servers = Vec::from_iter(shares.iter_servers().filter(|it| get_level(it) > tolerated_level));
+        let is_excessive = !overloaded_servers.is_empty();
         let is_caused_by_domains = rows.iter().all(|row| domains.count_in_largest_domain(row) <= TOLERANT_DOMAIN_LIMIT)
             && shares.compute_best_level(TOLERANT_DOMAIN_LIMIT) > shares.compute_tolerated_level();
-        Self { group_counts, busiest_server, imbalance, is_excessive, is_caused_by_domains }
+        Self { group_counts, busiest_server, imbalance, is_excessive, is_caused_by_domains, overloaded_servers }
     }
 }
 

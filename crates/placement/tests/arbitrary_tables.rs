@@ -51,6 +51,18 @@ fn tolerates_domain_failure(map: &Arc<PoolMap>) -> bool {
     (0..map.parameters.group_count).all(|group| placement.count_members_per_domain(GroupId(group)) <= 2)
 }
 
+/// Returns whether `members` are at least five, and are two of each fault domain, or all of its servers that are up.
+fn is_widest_tolerant_group(map: &PoolMap, members: &[ServerId]) -> bool {
+    let up_servers = Vec::from_iter(map.iter_servers().filter(|(_, entry)| entry.state.is_up()));
+    members.len() >= 5
+        && up_servers.iter().all(|(server, entry)| {
+            let domain = &entry.fault_domain;
+            let peers =
+                up_servers.iter().filter(|(id, it)| id == server || !domain.is_empty() && it.fault_domain == *domain);
+            peers.clone().filter(|(id, _)| members.contains(id)).count() == peers.count().min(2)
+        })
+}
+
 /// Returns whether the table needed a change. Group G is ready if bit G % 64 of `ready_mask` is set.
 /// Without `is_strict`, any count of index replicas may change while a server is down.
 fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, label: &str) -> bool {
@@ -59,8 +71,7 @@ fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, l
     let old_layouts = compute_layouts(map);
     let had_tolerance = tolerates_domain_failure(map);
     Arc::make_mut(map).change_table(&change).unwrap();
-    let (placement, has_unstarted_server) =
-        (Placement::new(map.clone()), map.servers.iter().any(|entry| !entry.has_started()));
+    let has_unstarted_server = map.servers.iter().any(|entry| !entry.has_started());
     let has_down_server = map.iter_servers().any(|(server, entry)| is_assigned(map, server) && !entry.state.is_up());
     // A row that reaches its full width takes any spare for its down members, as in every pool with too few domains up.
     let may_need_spares = has_down_server && has_unstarted_server;
@@ -73,7 +84,7 @@ fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, l
         // A group stays narrow rather than use a server that an incomplete extension would make the third of its domain.
         let is_valid = BTreeSet::from_iter(&new.members).len() == new.members.len()
             && (new.members.len() >= old.members.len()
-                || has_unstarted_server && placement.count_members_per_domain(group) <= 2)
+                || has_unstarted_server && is_widest_tolerant_group(map, &new.members))
             && new.replicas.len() == old.replicas.len()
             && new.replicas.iter().all(|replica| new.members.contains(replica));
         assert!(is_valid, "{label} group={group}: {old:?} became {new:?}");

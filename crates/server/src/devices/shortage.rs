@@ -1,5 +1,5 @@
 //! Decides when a server lacks the space for its share of the pool, because it has lost a device, has fewer than its peers,
-//! or was added with a larger share than it can hold.
+//! or got a larger share than it can hold from an extension or from the limit per fault domain.
 //!
 //! Such a server asks to be marked slow, so that writers and rebuild use the others. Fullness alone is no reason: servers
 //! of equal size fill up together.
@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use epochstore_placement::Placement;
 use epochstore_pool::PoolNode;
-use epochstore_protocol::{Request, Response, ServerId, SlowCause, SlowEvidence};
+use epochstore_protocol::{MapVersion, Request, Response, ServerId, SlowCause, SlowEvidence};
 use epochstore_storage::Access;
 use epochstore_transport::{Connector, Credential, Payload};
 use futures::future::join_all;
@@ -38,6 +39,7 @@ impl Devices {
         let mut conditions = self.selector.watch_conditions();
         let is_detached = |condition: &DeviceCondition| condition.health.get_access() == Access::Detached;
         let (mut peers, mut query_time) = (PeerSample::default(), Instant::now());
+        let mut share = ShareCheck::default();
         loop {
             let has_lost_device =
                 conditions.borrow_and_update()[..self.active.len()].iter().any(is_detached) || !self.failed.is_empty();
@@ -52,22 +54,21 @@ impl Devices {
             let required_bytes = used_bytes / USED_BYTES_DIVISORS[usize::from(had_shortage)];
             let is_nearly_full = available_bytes < required_bytes;
             if is_nearly_full && !has_lost_device && Instant::now() >= query_time {
+                share.apply_current_map(node, instance.server).await;
                 peers.query_next_peers(node, &connector, instance.server).await;
                 query_time = Instant::now() + PEER_QUERY_INTERVAL;
             } else if Instant::now() >= query_time + PEER_QUERY_INTERVAL {
                 // Answers from an earlier period of fullness must not outvote current ones.
                 peers.spaces.clear();
             }
-            let is_added = (node.watch_map().borrow().as_ref())
-                .is_some_and(|map| instance.server.0 >= map.parameters.initial_server_count);
             // A peer on the same file system can store more, but has no more room.
             let is_larger = |peer: &PeerSpace| {
                 let size_bytes = available_bytes + used_bytes;
                 let has_more_devices = peer.device_count > self.active.len()
                     && peer.available_bytes.saturating_add(peer.used_bytes)
                         > size_bytes + size_bytes / SIZE_MARGIN_DIVISOR;
-                // An extension cannot check the capacity of servers that have not started.
-                let is_share_smaller = is_added && peer.available_bytes >= peer.used_bytes / USED_BYTES_DIVISORS[0];
+                let is_share_smaller =
+                    share.may_exceed_capacity && peer.available_bytes >= peer.used_bytes / USED_BYTES_DIVISORS[0];
                 (has_more_devices || is_share_smaller)
                     && (had_shortage || peer.available_bytes > available_bytes + required_bytes)
             };
@@ -78,6 +79,28 @@ impl Devices {
             *self.space_shortage.lock() = (is_nearly_full && is_undersized).then_some(evidence);
             _ = timeout(CHECK_INTERVALS[usize::from(is_undersized)], conditions.changed()).await;
         }
+    }
+}
+
+/// Whether this server can fill up before its peers although no operator has chosen its share.
+#[derive(Default)]
+struct ShareCheck {
+    map_version: Option<MapVersion>,
+    may_exceed_capacity: bool,
+}
+
+impl ShareCheck {
+    async fn apply_current_map(&mut self, node: &PoolNode, server: ServerId) {
+        let map = node.watch_map().borrow().clone();
+        let Some(map) = map.filter(|map| Some(map.version) != self.map_version) else { return };
+        self.map_version = Some(map.version);
+        // An extension cannot check the capacity of servers that have not started, and the tolerance of a fault domain
+        // is kept and restored at any imbalance.
+        let check_share = move || {
+            server.0 >= map.parameters.initial_server_count
+                || Placement::new(map).compute_balance().overloaded_servers.contains(&server)
+        };
+        self.may_exceed_capacity = tokio::task::spawn_blocking(check_share).await.unwrap_or(false);
     }
 }
 

@@ -1,0 +1,17 @@
+# A restored tolerance filled two reintegrated servers, and stopped all writes
+
+**Found by** a model's test of the fix that [restores the tolerance of a fault domain](../pool/domain-limit-never-falls.md). Release 0.6.0 did not have the bug.
+
+**Symptom.** One of nine racks of four servers was drained, and the pool was half full. After `pool reintegrate` of two of its servers, each had 1.89 times its share. They filled,
+checkpoints got `NoSpace`, and `wait` did not return.
+
+**Cause.** The table returns to two members per domain at any imbalance. A nearly full server asked to be avoided only if an extension had added it, or its peers had more disks.
+
+**Fix.** A server whose count of groups makes the imbalance excessive follows the rule of [an added one](added-server-stops-writes.md). The remaining servers
+of a partly failed ninth rack are now avoided too, so that its rebuild ends. But a fast rebuild can fill them some seconds before that, which `nine_racks_fill_remaining_servers` showed in four of five runs.
+
+**Rejected.** A capacity check in `pool reintegrate`. It would miss the upgrade, failures and later writes.
+
+**Cost.** While such servers are avoided, stripes are narrower, and those that still need a fragment on them are rewritten.
+
+**Test.** The case `partial_reintegration_fills_servers`.
