@@ -1,7 +1,7 @@
 """A text file's read that is repeated after `UnavailableError` must return the characters that it has not returned (OB11, FS2).
 
-All servers are paused while a loop reads lines, and while `read(n)` reads another file. The program then repeats the
-call, as the error's description advises. The control pauses nothing.
+All servers are paused while a loop reads lines, and while `read(n)` and `readlines` read other files. The program then
+repeats the call, as the error's description advises. The control pauses nothing.
 """
 
 import contextlib
@@ -29,13 +29,17 @@ def read_with_outage(pool, read_part):
 def check_behaviour(pool):
     FileSystem(pool.open_run()).pipe("values.txt", TEXT.encode())
     tree, wrong_parts = FileSystem(pool.open_run(timeout=2)), {}
-    for name, read_part in (("readline", lambda: file.readline()), ("read", lambda: file.read(1000))):
-        with tree.open("values.txt", "r") as file:
+    for name, mode, read_part in (
+        ("readline", "r", lambda: file.readline()),
+        ("read", "r", lambda: file.read(1000)),
+        ("readlines", "r+", lambda: "".join(file.readlines(1000))),
+    ):
+        with tree.open("values.txt", mode) as file:
             parts = read_with_outage(pool, read_part)
         if "".join(parts) != TEXT:
             wrong_parts[name] = len(TEXT) - len("".join(parts)), [part[:9] for part in parts if part[:2] != "10"][:1]
     assert_equal(wrong_parts, {}, "the count of missing characters, and the start of the first wrong result")
-    return "both loops returned the whole text"
+    return "all loops returned the whole text"
 
 
 if __name__ == "__main__":

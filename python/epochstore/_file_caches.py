@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import os
+import shutil
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -23,7 +24,6 @@ from epochstore._open_files import CachedFile
 from epochstore.errors import InvalidArgumentError
 
 _VERSION_SEPARATOR = "@"
-_STAGED_SUFFIX = ".epochstore-staged-"
 
 
 def find_tree(file_system: object) -> tuple[Any, list[object]]:
@@ -78,15 +78,30 @@ class _StagedCacheFile(LocalTempFile):  # type: ignore[misc]
     """Replaces the local copy only after its upload. fsspec writes that copy, which a read's download overwrites."""
 
     fn: str
+    autocommit: bool
+    cached_path: str
+    _is_pickled = False
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), super().__reduce__()[1]
+        self._is_pickled = True
+        return type(self), super().__reduce__()[1], {"cached_path": self.cached_path, "_is_pickled": True}
 
     def commit(self) -> None:
+        if not self.fh.closed:
+            self.fh.flush()
+            # A wrapper may still buffer data, so the close uploads the file again.
+            self.autocommit = True
         super().commit()
-        if (cached_path := self.fn.partition(_STAGED_SUFFIX)[0]) != self.fn:
-            os.replace(self.fn, cached_path)
-            self.fn = cached_path
+        if self.fh.closed and not self._is_pickled:
+            os.replace(self.fn, self.cached_path)
+            self.fn = self.cached_path
+        else:
+            # Further writes and another upload need the private file.
+            os.replace(shutil.copyfile(self.fn, _choose_staged_path(self.cached_path)), self.cached_path)
+
+
+def _choose_staged_path(cached_path: str) -> str:
+    return os.path.join(os.path.dirname(cached_path), f".epochstore-staged-{uuid.uuid4().hex}")
 
 
 def _needs_staging(cache: WholeFileCacheFileSystem, mode: str) -> bool:
@@ -96,10 +111,12 @@ def _needs_staging(cache: WholeFileCacheFileSystem, mode: str) -> bool:
 
 def _open_staged_file(cache: WholeFileCacheFileSystem, path: str, mode: str, options: dict[str, Any]) -> Any:
     cache._mkcache()
-    staged_path = os.path.join(cache.storage[-1], f"{cache._mapper(path)}{_STAGED_SUFFIX}{uuid.uuid4().hex}")
+    cached_path, autocommit = os.path.join(cache.storage[-1], cache._mapper(path)), options.get("autocommit", True)
     # `AbstractFileSystem.open` adds these, and the upload receives the others.
     upload_options = {name: options[name] for name in options.keys() - {"autocommit", "block_size", "cache_options"}}
-    return _StagedCacheFile(cache.fs, path, staged_path, mode, **upload_options)
+    file = _StagedCacheFile(cache.fs, path, _choose_staged_path(cached_path), mode, autocommit, **upload_options)
+    file.cached_path = cached_path
+    return file
 
 
 def _wrap_exclusive_open(owner: type[WholeFileCacheFileSystem]) -> None:

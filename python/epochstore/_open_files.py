@@ -81,6 +81,7 @@ class File(io.RawIOBase):
     # Whether a flush has raised a failure, and no write has returned since.
     _has_failed_flush = False
     _last_write_end = 0
+    _has_written_bytes = False
     _trailer_test: TrailerTest | None = None
 
     def __init__(
@@ -165,6 +166,17 @@ class File(io.RawIOBase):
         self._line_buffer = b""
         return self._read_buffered_line(size, _LINE_READ_BYTES)
 
+    @_serialize_calls
+    def readlines(self, hint: int = -1, /) -> list[bytes]:
+        """A failed call keeps the position, because it discards the lines that it has read."""
+        self._send_appends()
+        position = self._position
+        try:
+            return super().readlines(hint)
+        except BaseException:
+            self._position = position
+            raise
+
     def __iter__(self) -> Iterator[bytes]:
         """A loop reads ahead, and sees every write that was confirmed before it began."""
         self._begin_read()
@@ -200,7 +212,7 @@ class File(io.RawIOBase):
     @_serialize_calls
     def write(self, data: Any) -> int:
         is_rewrite = self._position < self._last_write_end
-        if not self._last_write_end:
+        if not self._has_written_bytes:
             self._trailer_test = select_trailer_test(data)
         try:
             byte_count = self._queue_write(data)
@@ -208,6 +220,7 @@ class File(io.RawIOBase):
             self._has_unreported_writes &= isinstance(error, InvalidArgumentError)
             raise
         self._has_unreported_writes, self._has_failed_flush, self._last_write_end = True, False, self._position
+        self._has_written_bytes |= byte_count > 0
         if _exit_handler.exiting_process_id == self._process_id:
             # Other threads and exit handlers can write after the exit has flushed this file.
             with self._fail_exit_on_lost_write():

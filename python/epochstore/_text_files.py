@@ -40,6 +40,23 @@ class TextFile(io.TextIOWrapper):
     def readline(self, size: int = -1, /) -> str:  # type: ignore[override]
         return _call_under_lock(self.buffer, self._read_text, super().readline, size)
 
+    def readlines(self, hint: int = -1, /) -> list[str]:  # type: ignore[override]
+        """Count as one read, because a failed call discards all its lines."""
+        read_line, lines = super().readline, []
+
+        def read_lines(length_max: int | None) -> str:
+            length = 0
+            while line := read_line():
+                lines.append(line)
+                length += len(line)
+                if 0 < (length_max or 0) < length:
+                    break
+            # `_read_text` discards a result of this length, so further lines need no copy.
+            return "".join(lines[:_REPLAYED_CHARACTER_COUNT])
+
+        _call_under_lock(self.buffer, self._read_text, read_lines, hint)
+        return lines
+
     def __next__(self) -> str:  # type: ignore[override]
         # The inherited method disables `tell`.
         if line := self.readline():

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import concurrent.futures
+import contextlib
+import io
 import itertools
+import pickle
 import random
 import threading
 import time
@@ -288,6 +291,93 @@ def test_cached_text_read_can_be_repeated_after_a_failure(run: epochstore.Run) -
         with failure, pytest.raises(epochstore.UnavailableError):
             file.readline()
         assert len(first_character + file.readline()) == len(text)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_cached_write_waits_for_its_transaction(
+    run: epochstore.Run, tmp_path: Path, is_committed: bool, is_closed: bool
+) -> None:
+    tree = FileSystem(run)
+    cache = fsspec.filesystem("filecache", fs=tree, cache_storage=str(tmp_path), skip_instance_cache=True)
+    tree.pipe("file", b"old")
+    with contextlib.suppress(KeyError), cache.transaction:
+        file = cache.open("file", "wb")
+        file.write(b"new")
+        if is_closed:
+            file.close()
+        assert (tree.cat("file"), cache.cat("file")) == (b"old", b"old")
+        if not is_committed:
+            raise KeyError
+    assert tree.cat("file") == (b"new" if is_committed else b"old")
+    file.close()
+    assert tree.cat("file") == cache.cat("file") == (b"new" if is_committed else b"old")
+    assert not [*tmp_path.rglob("*staged*")]
+
+
+def test_cached_write_continues_after_the_close_of_a_pickled_copy(run: epochstore.Run, tmp_path: Path) -> None:
+    cache = fsspec.filesystem("filecache", fs=FileSystem(run), cache_storage=str(tmp_path))
+    with contextlib.closing(cache.open("file", "wb")) as file:
+        with pickle.loads(pickle.dumps(file)) as file_copy:
+            file_copy.write(b"copy")
+        assert cache.cat("file") == b"copy"
+        file.write(b"original")
+    assert FileSystem(run).cat("file") == cache.cat("file") == b"original"
+
+
+def test_cached_write_accepts_a_long_name(run: epochstore.Run, tmp_path: Path) -> None:
+    cache = fsspec.filesystem("filecache", fs=FileSystem(run), cache_storage=str(tmp_path), same_names=True)
+    with cache.open("n" * 255, "wb") as file:
+        file.write(b"new")
+    assert FileSystem(run).cat("n" * 255) == b"new"
+
+
+@pytest.mark.parametrize("mode", ["r", "r+", "rb"])
+@pytest.mark.parametrize("hint", [-1, 0, 100_000])
+def test_readlines_can_be_repeated_after_a_failure(run: epochstore.Run, mode: str, hint: int) -> None:
+    def begin_read_or_fail() -> Any:
+        if raw_file.tell() > 50_000:
+            raise epochstore.UnavailableError("injected")
+        return begin_read()
+
+    data = b"".join(b"%09d\n" % index for index in range(20_000))
+    FileSystem(run).pipe("file", data)
+    expected = io.BytesIO(data) if "b" in mode else io.StringIO(data.decode())
+    with FileSystem(run).open("file", mode) as file:
+        raw_file = getattr(file, "buffer", file)
+        begin_read = raw_file._begin_read
+        assert file.readline() == expected.readline()
+        with mock.patch.object(raw_file, "_begin_read", begin_read_or_fail), pytest.raises(epochstore.UnavailableError):
+            file.readlines(hint)
+        assert file.readlines(hint) == io.IOBase.readlines(expected, hint)
+        assert file.read() == expected.read()
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz"])
+def test_close_of_an_appending_compressor_syncs_the_file(run: epochstore.Run, compression: str) -> None:
+    """The first stream begins in an empty file."""
+    for expected in (b"a", b"aa"):
+        with OpenFile(FileSystem(run), "file", "ab", compression) as stream:
+            stream.write(b"a")
+            stream.close()
+            with FileSystem(run).open("file", "rb", compression=compression) as reader:
+                assert reader.read() == expected
+
+
+def test_text_update_continues_after_failed_reads(run: epochstore.Run) -> None:
+    tree, lines = FileSystem(run), [f"{index:08}\xe9\n" for index in range(3000)]
+    tree.pipe("file", "".join(lines).encode())
+    with tree.open("file", "r+", encoding="utf-8") as file:
+        for index in range(0, 3000, 1000):
+            file.seek(index * 11)
+            file.write("0123456789\n")
+            assert file.readline() == lines[index + 1]
+            failure = mock.patch.object(file.buffer, "readinto", side_effect=epochstore.UnavailableError("injected"))
+            with failure, pytest.raises(epochstore.UnavailableError):
+                file.read(9980)
+            assert (file.tell(), file.readline()) == ((index + 2) * 11, lines[index + 2])
+            lines[index] = "0123456789\n"
+    assert tree.cat("file").decode() == "".join(lines)
 
 
 def test_read_of_a_detached_text_file_is_refused(run: epochstore.Run) -> None:

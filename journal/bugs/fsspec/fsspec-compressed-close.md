@@ -7,6 +7,8 @@ The test saw the same with `zip://NAME::epochstore://`.
 
 **Fix.** A file recognizes a gzip, bzip2 or xz stream by its first write, and flushes at the write that has the stream's trailer. A false match costs one commit.
 Wrapping `OpenFile.open` would cover every compressor, but patches fsspec further. Case: `fsspec_compressed_close_hides_failure`.
+The first version took a position of 0 for the sign of the first write, and so missed streams in mode `a`, as a model's review found
+(`test_close_of_an_appending_compressor_syncs_the_file`).
 
 **Still external.** fsspec requires closing the `OpenFile`, or the archive's file system.
 - A zstd frame has no mark at its end, and an LZ4 frame's is four zeros. Recognizing them needs a parser of every block, which was not tried.

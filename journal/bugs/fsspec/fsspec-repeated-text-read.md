@@ -8,6 +8,9 @@
 If they differ, or if the encoding is not UTF-8, ASCII or Latin-1, reads raise `InvalidArgumentError` until a `seek`, because `tell`
 [can omit a decoder's state](fsspec-text-buffer.md). A read of a detached file, which raised `AttributeError`, now raises `ValueError`.
 
+**Same mistake.** A model's review of the fix found that a repeated `readlines` skipped the lines that the failed call had collected, in binary files too.
+It now counts as one read (`test_readlines_can_be_repeated_after_a_failure`). `list(file)` is a loop of the program, so its lines are lost with the exception.
+
 **Rejected**, by reading. Refusing all reads after a failure leaves a loop over lines no position to seek to. Reporting the end of the file to the wrapper
 makes it decode a partial character.
 
