@@ -14,6 +14,6 @@ Every replica that has acknowledged a write therefore knows it, even if the lead
 **Rejected.** Comparing the log positions of running replicas, and refusing. A linked replica of an unfinished failover looks like one that has served, and a
 refusal costs a restart of all servers and an accepted loss where nothing is lost.
 
-**Limit.** `--accept-loss` with a working quorum of voters does not search for replicas of a configuration that this quorum lacks.
+**Related.** A [working quorum of voters](quorum-lacks-failover.md) can lack a failover too.
 
 **Tests.** Cases `recover_reverts_writes_of_running_servers` and `recover_misses_failover_of_running_servers`.

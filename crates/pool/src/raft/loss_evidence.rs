@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    Catalog, CatalogVersion, ConfigurationId, ContainerId, CredentialId, CredentialRecord, Error, GroupConfiguration,
-    GroupId, MapVersion, ReplicaSummary, Result, ServerId,
+    Catalog, CatalogVersion, ConfigurationId, ConfigurationSwap, ContainerId, CredentialId, CredentialRecord, Error,
+    GroupConfiguration, GroupId, MapVersion, ReplicaSummary, Result, ServerId, ServerInstance,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,6 +142,39 @@ impl LogSummary {
                 && replica.log_position > recorded.get(&replica.group).map_or(0, |longest| longest.log_position)
         };
         replicas.iter().find(has_served).map(|replica| replica.group)
+    }
+
+    /// Returns the failovers that this log lacks although its voters have a quorum: those among `recorded`, and those of
+    /// groups that would otherwise continue from one log or none. `is_running` selects the processes that have not restarted.
+    pub fn plan_missing_swaps(
+        &self,
+        recorded: Vec<(GroupId, GroupConfiguration)>,
+        replicas: &ReplicasByServer,
+        is_running: impl Fn(&ServerInstance) -> bool,
+    ) -> Vec<ConfigurationSwap> {
+        let mut successors = self.choose_configurations(replicas);
+        let mut replicas_by_group = BTreeMap::<GroupId, Vec<_>>::new();
+        for replica in replicas.values().flatten() {
+            replicas_by_group.entry(replica.group).or_default().push(replica.clone());
+        }
+        successors.retain(|group, successor| {
+            let (own, replicas) = (&self.configurations[usize::from(group.0)], &replicas_by_group[group]);
+            // `replicas` omits those that a process has created since its start.
+            !own.replicas.iter().any(&is_running)
+                && replicas.iter().filter(|replica| replica.configuration.id == own.id).count() < 2
+                && successor.id.map_version <= self.map_version
+                && self.find_unrecorded_failover(replicas).is_some()
+        });
+        for (group, configuration) in recorded {
+            if successors.get(&group).is_none_or(|successor| successor.id < configuration.id) {
+                successors.insert(group, configuration);
+            }
+        }
+        let create_swap = |(group, configuration): (GroupId, GroupConfiguration)| {
+            let expected = self.configurations.get(usize::from(group.0))?.id;
+            (expected < configuration.id).then_some(ConfigurationSwap { group, expected, configuration })
+        };
+        successors.into_iter().filter_map(create_swap).collect()
     }
 
     /// Returns the configuration from which each group continues after an accepted loss.

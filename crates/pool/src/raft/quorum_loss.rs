@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CredentialId, CredentialRecord, Error, GroupConfiguration, GroupId, PollSet, PoolMap, PoolRequest, ReplicaSummary,
-    Request, Result, ServerEntry, ServerId, ServerState, VOTER_COUNT,
+    ConfigurationSwap, CredentialId, CredentialRecord, Error, GroupConfiguration, GroupId, PollSet, PoolMap, PoolReply,
+    PoolRequest, ReplicaSummary, Request, Result, ServerEntry, ServerId, ServerInstance, ServerState, VOTER_COUNT,
 };
 use epochstore_transport::Payload;
 use futures::{StreamExt, stream};
@@ -22,12 +22,12 @@ use super::loss_evidence::{LogSummary, ReplicaBounds, ReplicasByServer, StoredSt
 use super::recovery::{VoterStatus, has_outdated_copies};
 use super::survey::{SURVEY_COUNT_MAX, Survey};
 use super::{LogId, Voter, VoterHost, VoterId, is_quorum};
-use crate::LossScope;
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
 use crate::state::{Reconstruction, StoredCatalog};
 use crate::view::{LeaderHint, Publication, Versions};
+use crate::{LossScope, Sender};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Exceeds the count of elections that the lost voters can have held without the survivors.
@@ -92,7 +92,9 @@ pub(crate) async fn recover_service(
     };
     let find_status = |id| iter_voters(&surveys).find(|voter| voter.1 == id).map(|voter| voter.2);
     if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| status.is_running)) {
-        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await.map(|()| Vec::new());
+        return resume_service(node, &surveys, host, &committed, loss_scope, is_loss_accepted)
+            .await
+            .map(|()| Vec::new());
     }
     // Its replicas would replace those of the pool's history. By deleting the stored map, an operator accepts them.
     let is_diverged = |survey: &Survey| {
@@ -127,7 +129,9 @@ pub(crate) async fn recover_service(
         )));
     }
     if is_log_complete && !is_restore_incomplete && is_quorum(&status.membership, |id| find_status(id).is_some()) {
-        return resume_service(node, &surveys, loss_scope, is_loss_accepted).await.map(|()| Vec::new());
+        return resume_service(node, &surveys, host, &committed, loss_scope, is_loss_accepted)
+            .await
+            .map(|()| Vec::new());
     }
     if surveys.len() < VOTER_COUNT {
         return Err(refuse_recovery(format!("{} servers answer, and it needs {VOTER_COUNT}", surveys.len())));
@@ -179,6 +183,8 @@ pub(crate) async fn recover_service(
 async fn resume_service(
     node: &Arc<Node>,
     surveys: &Surveys,
+    survivor: &VoterHost,
+    committed: &Publication,
     loss_scope: LossScope,
     is_loss_accepted: bool,
 ) -> Result<()> {
@@ -189,13 +195,39 @@ async fn resume_service(
                 .into(),
         ));
     }
+    let swaps = find_missing_swaps(node, surveys, survivor, committed).await?;
     for (host, ..) in Vec::from_iter(iter_voters(surveys)) {
         node.call_server::<()>(&host.address, PeerRequest::ForceStart, STEP_TIMEOUT).await?;
+    }
+    // This comes first, because the accepted loss lets a group replace the replicas of its recorded configuration.
+    if !swaps.is_empty() {
+        tracing::warn!(?swaps, "restoring failovers that the voters lack");
+        let request = LeaderRequest::Execute(Sender::SERVER, PoolRequest::SwapConfigurations(swaps));
+        call_leader::<PoolReply>(node, request).await?;
     }
     call_leader::<()>(node, LeaderRequest::ForgetLogPositions(loss_scope)).await?;
     let addresses = Vec::from_iter(surveys.iter().map(|(host, _)| host.address.clone()));
     stream::iter(addresses).for_each_concurrent(SURVEY_COUNT_MAX, |address| synchronize_server(node, address)).await;
     Ok(())
+}
+
+/// Returns the failovers that the log on `survivor` lacks. Old disks can have the newest map, but not the swaps after it.
+async fn find_missing_swaps(
+    node: &Node,
+    surveys: &Surveys,
+    survivor: &VoterHost,
+    committed: &Publication,
+) -> Result<Vec<ConfigurationSwap>> {
+    let (log, mut replicas, recorded) = fetch_stored_states(node, surveys, survivor).await?;
+    for (host, _) in surveys.iter().filter(|(_, survey)| survey.has_diverged_directory(committed)) {
+        replicas.remove(&host.server);
+    }
+    let is_running = |instance: &ServerInstance| {
+        let entry = committed.map.as_ref().and_then(|map| map.get_server(instance.server));
+        entry.is_none_or(|entry| entry.incarnation <= instance.incarnation)
+            && surveys.iter().any(|(host, survey)| host.server == instance.server && survey.is_registered)
+    };
+    Ok(log.plan_missing_swaps(recorded, &replicas, is_running))
 }
 
 /// Until the server at `address` knows of an accepted loss, it gives new clients a stamp that the others refuse.
