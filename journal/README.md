@@ -113,6 +113,7 @@ current ones.
 - [shared-pool-administration](shared-pool-administration.md): audit records, the credential register and checkpoint sizes.
 - [retention-fence](retention-fence.md): deletions carry the epoch of their decision.
 - [bounded-leases](bounded-leases.md): a reader has its lease, or is told.
+- [update-order](update-order.md): tickets keep a late update of the pool service from undoing later calls.
 - [container-quota](container-quota.md): a quota without a request on the write's path.
 - [upgrades](upgrades.md): a new server writes nothing until the pool moves to its release.
 - [directory-ownership](directory-ownership.md): a directory that names no server is read-only until its owner is proven.

@@ -212,6 +212,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [congested-host](network/congested-host.md): Hundreds of writers behind one slow link timed out.
 - [extended-timeouts](network/extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [late-answer-hidden](network/late-answer-hidden.md): A later request hid a late answer.
+- [late-down-holders](network/late-down-holders.md): A read gave down holders one second to answer.
 - [late-map-fetch](network/late-map-fetch.md): A late or idle client never got a map.
 - [late-rack](network/late-rack.md): A rack whose packets are seconds late failed a checkpoint.
 - [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
@@ -251,6 +252,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [client-clock-step](pool/client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [copied-configuration-evicts-server](pool/copied-configuration-evicts-server.md): A copied configuration ended a healthy server.
 - [domain-limit-never-falls](pool/domain-limit-never-falls.md): A limit of three members per rack never fell back to two.
+- [drained-rack-awaits-move](pool/drained-rack-awaits-move.md): `status` announced a move into a drained rack.
 - [epochs-ahead-of-clocks](pool/epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.
 - [exclusion-after-crash](pool/exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
 - [host-list-domain](pool/host-list-domain.md): A fault domain after a host list applied only to its last entry.
@@ -367,6 +369,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [replaced-log-file](storage/replaced-log-file.md): Writes went to a file that had been replaced.
 - [replica-on-foreign-disk](storage/replica-on-foreign-disk.md): At an upgrade, a server stored index replicas on a foreign disk before it refused it.
 - [reserve-starves-raft-log](storage/reserve-starves-raft-log.md): The allocated reserve left no space for the pool service.
+- [restored-tolerance-fills-servers](storage/restored-tolerance-fills-servers.md): A restored tolerance filled two reintegrated servers, and stopped all writes.
 - [scrub-count-too-early](storage/scrub-count-too-early.md): `pool scrub` printed too few corrupt fragments.
 - [scrub-waits-for-down-server](storage/scrub-waits-for-down-server.md): `pool scrub` waited for a paused server for ever.
 - [second-failed-disk](storage/second-failed-disk.md): A second server with a failed disk stopped all writes.
