@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use crate::metadata::convert_data_error;
-use crate::size::{SizeState, TimeReadEpoch};
+use crate::size::{AttemptCount, SizeState};
 use crate::write_queue::copy_bytes;
 use crate::{File, Result};
 
@@ -25,9 +25,9 @@ impl File {
             return self.get_size().await.map(Ok);
         }
         let _guard = self.0.shared.append_lock.lock().await;
-        let time_epoch = TimeReadEpoch::default();
+        let attempts = AttemptCount::default();
         let result =
-            self.0.file_system.retry_conflicts(|| self.try_append(expected_size, data.clone(), &time_epoch)).await;
+            self.0.file_system.retry_conflicts(|| self.try_append(expected_size, data.clone(), &attempts)).await;
         // The append's time covers no later write.
         *self.0.time_update.lock() = None;
         self.invalidate_cache();
@@ -38,12 +38,12 @@ impl File {
         &self,
         expected_size: Option<u64>,
         bytes: Bytes,
-        time_epoch: &TimeReadEpoch,
+        attempts: &AttemptCount,
     ) -> Result<Result<u64, u64>> {
         let (node, data) = (self.get_node(), &self.0.data);
         let mut transaction = self.0.file_system.begin_transaction()?;
         let state = transaction.read_size(node).await?;
-        transaction.advance_size_time(node, &state, time_epoch)?;
+        transaction.advance_size_time(node, &state, attempts)?;
         let SizeState { record: old_record, append_epoch, size, .. } = state;
         if expected_size.is_some_and(|expected_size| expected_size != size.byte_count) {
             return Ok(Err(size.byte_count));

@@ -76,6 +76,14 @@ impl FileSystem {
         join_all(files.iter().map(File::wait_for_writes)).await;
     }
 
+    /// Waits until no failed handle of `node` has a write in flight. The failure of one write does not end the others.
+    pub async fn wait_for_failed_handles(&self, node: Node) {
+        // The loss handler runs before its handle has failed, and that handle accepts writes until then.
+        for _ in 0..2 {
+            let _ = self.open_files.wait_for_writes(Some(node)).await;
+        }
+    }
+
     /// Commits all queued writes, because the new name of `node` may announce those of any file. It fails for a failed
     /// write of `node`, and for one of another file until that file's handle has returned the failure.
     pub(crate) async fn commit_before_rename(&self, node: Option<Node>) -> Result<()> {

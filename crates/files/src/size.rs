@@ -2,17 +2,20 @@
 //!
 //! Every commit that shortens a file puts its record. So between two epochs with the same record, the size only grows.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use bytes::Bytes;
 use epochstore_client::{Epoch, Error, ReadPosition, Versioned};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::error::reject_argument;
 use crate::format::{FILE_BYTES_MAX, Record};
 use crate::metadata::{StoredRecord, convert_data_error};
-use crate::times::NewTime;
 use crate::transaction::Transaction;
 use crate::{FileError, FileSystem, Node, Result};
+
+/// Later attempts of an append or a truncation have no condition on the modification time, so syncs cannot starve them.
+const TIME_CONDITION_ATTEMPT_COUNT: u32 = 3;
 
 /// The size of a file at one epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -29,12 +32,12 @@ pub(crate) struct SizeState {
     /// The epoch of the last append.
     pub(crate) append_epoch: Option<Epoch>,
     pub(crate) size: FileSize,
-    time: Versioned<Option<Versioned<Bytes>>>,
+    time: Option<Versioned<Bytes>>,
 }
 
-/// The epoch at which the previous attempt of an append or a truncation has read the modification time.
+/// The count of the attempts of one append or truncation.
 #[derive(Default)]
-pub(crate) struct TimeReadEpoch(Mutex<Option<Epoch>>);
+pub(crate) struct AttemptCount(AtomicU32);
 
 impl FileSystem {
     /// Returns the size at an epoch of at least `minimum`. `record` has just been read.
@@ -85,14 +88,14 @@ impl FileSystem {
         if size > FILE_BYTES_MAX {
             return Err(reject_argument(format!("size={size} exceeds {FILE_BYTES_MAX}")));
         }
-        let time_epoch = TimeReadEpoch::default();
-        self.retry_conflicts(|| self.try_truncate(node, size, may_shrink, &time_epoch)).await
+        let attempts = AttemptCount::default();
+        self.retry_conflicts(|| self.try_truncate(node, size, may_shrink, &attempts)).await
     }
 
-    async fn try_truncate(&self, node: Node, size: u64, may_shrink: bool, time_epoch: &TimeReadEpoch) -> Result<()> {
+    async fn try_truncate(&self, node: Node, size: u64, may_shrink: bool, attempts: &AttemptCount) -> Result<()> {
         let mut transaction = self.begin_transaction()?;
         let state = transaction.read_size(node).await?;
-        transaction.advance_size_time(node, &state, time_epoch)?;
+        transaction.advance_size_time(node, &state, attempts)?;
         let SizeState { record, append_epoch, size: old_size, .. } = state;
         let data = self.attach_reserved_data(node, &record, Epoch::ZERO)?;
         let is_shortened = size < old_size.byte_count;
@@ -125,13 +128,16 @@ impl Transaction<'_> {
         self.require_value(&keys[0], Some(record.write_epoch))?;
         let append_epoch = values[1].as_ref().map(|stored| stored.epoch);
         let size = self.file_system.find_size(node, record.clone(), append_epoch.unwrap_or_default()).await?;
-        Ok(SizeState { record: record.value, append_epoch, size, time: Versioned { epoch, value: values[2].clone() } })
+        Ok(SizeState { record: record.value, append_epoch, size, time: values[2].clone() })
     }
 
-    /// Advances the modification time without undoing a concurrent sync's. If a time has been stored since the previous
-    /// attempt, that one remains, so syncs cannot starve the call.
-    pub(crate) fn advance_size_time(&mut self, node: Node, state: &SizeState, previous: &TimeReadEpoch) -> Result<()> {
-        let start_epoch = previous.0.lock().replace(state.time.epoch).unwrap_or(state.time.epoch);
-        self.advance_time(&node.build_time_key(), state.time.value.as_ref(), start_epoch, NewTime::Current).map(drop)
+    /// Advances the modification time without undoing a concurrent sync's. A reader may have seen that time with the old size,
+    /// so every attempt stores a later one.
+    pub(crate) fn advance_size_time(&mut self, node: Node, state: &SizeState, attempts: &AttemptCount) -> Result<()> {
+        let key = node.build_time_key();
+        if attempts.0.fetch_add(1, Ordering::Relaxed) < TIME_CONDITION_ATTEMPT_COUNT {
+            self.require_value(&key, state.time.as_ref().map(|stored| stored.epoch))?;
+        }
+        self.put_later_time(&key, state.time.as_ref())
     }
 }

@@ -172,6 +172,12 @@ impl Transaction<'_> {
         self.put_time_after(key, time, previous_time).and(Ok(true))
     }
 
+    /// Puts a time that is later than the `stored` value of `key`, without a condition.
+    pub(crate) fn put_later_time(&mut self, key: &Key, stored: Option<&Versioned<Bytes>>) -> Result<()> {
+        let previous_time = stored.map(decode_time).transpose()?.unwrap_or_default().0.timestamp;
+        self.put_time_after(key, NewTime::Current, previous_time).map(drop)
+    }
+
     fn put_time_after(&mut self, key: &Key, time: NewTime, previous_time: Timestamp) -> Result<Timestamp> {
         let timestamp = self.file_system.create_timestamp(previous_time);
         let value = match time {

@@ -21,16 +21,14 @@ impl MountState {
 
     /// Precedes each read or change of `node`. It sends no request unless a change of `node` has failed.
     pub(crate) async fn fence_failed_changes(&self, node: Node) -> Result<()> {
-        let fenced = {
-            let nodes = self.failed_changes.0.lock();
-            if !nodes.contains_key(&node) {
-                return Ok(());
-            }
-            nodes.clone()
-        };
+        let Some(number) = self.failed_changes.0.lock().get(&node).copied() else { return Ok(()) };
+        self.file_system.wait_for_failed_handles(node).await;
         let session = self.file_system.get_container().get_pool().get_session();
         session.fence_unknown_commits().await.map_err(|error| report_error(error.into()))?;
-        self.failed_changes.0.lock().retain(|node, number| fenced.get(node) != Some(number));
+        let mut nodes = self.failed_changes.0.lock();
+        if nodes.get(&node) == Some(&number) {
+            nodes.remove(&node);
+        }
         Ok(())
     }
 }

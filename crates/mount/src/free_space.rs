@@ -17,7 +17,11 @@ const RAW_SIZE_FACTOR: u64 = 3;
 const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(crate) struct FreeSpace(Mutex<Estimate>);
+pub(crate) struct FreeSpace {
+    estimate: Mutex<Estimate>,
+    /// Held during the wait for a report, so that concurrent opens wait for it too.
+    refresh_lock: tokio::sync::Mutex<()>,
+}
 
 #[derive(Default)]
 struct Estimate {
@@ -30,17 +34,17 @@ struct Estimate {
 
 impl FreeSpace {
     pub(crate) fn record_write(&self, byte_count: usize) {
-        self.0.lock().written_bytes[0] += byte_count as u64;
+        self.estimate.lock().written_bytes[0] += byte_count as u64;
     }
 
     pub(crate) fn has_room(&self) -> bool {
-        let Estimate { available_bytes, written_bytes: [current_bytes, previous_bytes], .. } = *self.0.lock();
+        let Estimate { available_bytes, written_bytes: [current_bytes, previous_bytes], .. } = *self.estimate.lock();
         available_bytes.is_none_or(|bytes| bytes >= RESERVE_BYTES + RAW_SIZE_FACTOR * (current_bytes + previous_bytes))
     }
 
     /// Returns whether the caller must request a report.
     fn begin_refresh(&self) -> bool {
-        let mut estimate = self.0.lock();
+        let mut estimate = self.estimate.lock();
         let is_due = estimate.request_time.is_none_or(|time| time.elapsed() >= SPACE_LIFETIME);
         if is_due {
             estimate.request_time = Some(Instant::now());
@@ -49,7 +53,7 @@ impl FreeSpace {
     }
 
     fn record_report(&self, available_bytes: u64) {
-        let mut estimate = self.0.lock();
+        let mut estimate = self.estimate.lock();
         (estimate.available_bytes, estimate.written_bytes) = (Some(available_bytes), [0, estimate.written_bytes[0]]);
     }
 }
@@ -57,7 +61,11 @@ impl FreeSpace {
 impl MountState {
     /// Updates the estimate of a `--write-back` mount, unless it is recent. After a failure the previous one remains.
     pub(crate) async fn refresh_free_space(self: &Arc<Self>) {
-        if self.write_back.is_none() || !self.free_space.begin_refresh() {
+        if self.write_back.is_none() {
+            return;
+        }
+        let _guard = self.free_space.refresh_lock.lock().await;
+        if !self.free_space.begin_refresh() {
             return;
         }
         let state = self.clone();

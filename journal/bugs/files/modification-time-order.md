@@ -11,7 +11,7 @@ commit.
 later time on the condition that the stored one is unchanged, and puts none if another client has stored one since it began.
 Using commit epochs alone was rejected, because a rollback would change every time.
 
-An append or a truncation follows the same rule, except that it keeps only a time that was stored since its previous attempt. So syncs cannot starve it.
+An append or a truncation [always stores a later time](delayed-append-keeps-time.md), and has that condition in its first three attempts. So syncs cannot starve it.
 Before, one that the network had delayed lowered the time by that delay (`file_time_decreases_at_delayed_append`).
 
 **Cost and limit.** Concurrent syncs of a file take up to three attempts. A directory's time can still decrease by the delay of one commit if its

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use super::pack::WRITE_EXTENT_COUNT_MAX;
 use super::plan::Plan;
 use super::store::{Admission, StoreError};
-use super::unknown_commits::UnknownCommit;
+use super::unknown_commits::{SentCommit, UnknownCommit};
 use super::{HandleValidator, Predecessor, WriteOperation};
 use crate::Session;
 use crate::budget::QueueHead;
@@ -142,11 +142,9 @@ impl Session {
         predecessor: Option<Predecessor>,
         validator: Option<HandleValidator>,
     ) -> Result<Epoch> {
-        let mut sent_commit = None;
-        let result = self.run_attempts(batch, queue_head, predecessor, validator, &mut sent_commit).await;
-        if let (Err(Error::OutcomeUnknown(_)), Some(commit)) = (&result, sent_commit) {
-            self.shared.unknown_commits.add_commit(commit);
-        }
+        let mut sent = SentCommit { unknown_commits: &self.shared.unknown_commits, commit: None };
+        let result = self.run_attempts(batch, queue_head, predecessor, validator, &mut sent.commit).await;
+        sent.commit.take_if(|_| !matches!(result, Err(Error::OutcomeUnknown(_))));
         result
     }
 

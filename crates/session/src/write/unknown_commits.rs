@@ -19,14 +19,23 @@ pub(super) struct UnknownCommit {
 #[derive(Default)]
 pub(crate) struct UnknownCommits(Mutex<Option<Vec<UnknownCommit>>>);
 
-impl UnknownCommits {
-    pub(super) fn add_commit(&self, commit: UnknownCommit) {
-        self.0.lock().iter_mut().for_each(|commits| commits.push(commit));
+/// Tracks its `commit` when it is dropped, which includes the cancellation of the write.
+pub(super) struct SentCommit<'a> {
+    pub unknown_commits: &'a UnknownCommits,
+    pub commit: Option<UnknownCommit>,
+}
+
+impl Drop for SentCommit<'_> {
+    fn drop(&mut self) {
+        if let Some(commit) = self.commit {
+            self.unknown_commits.0.lock().iter_mut().for_each(|commits| commits.push(commit));
+        }
     }
 }
 
 impl Session {
-    /// Keeps the id of each later write that fails with [`Error::OutcomeUnknown`], for [`Self::fence_unknown_commits`].
+    /// Keeps the id of each later write that is cancelled or fails with [`Error::OutcomeUnknown`], for
+    /// [`Self::fence_unknown_commits`].
     pub fn track_unknown_commits(&self) {
         self.shared.unknown_commits.0.lock().get_or_insert_default();
     }
