@@ -23,6 +23,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [delayed-import-pin](checkpoints/delayed-import-pin.md): A delayed import pinned its checkpoint again.
 - [delayed-retention](checkpoints/delayed-retention.md): A delayed deletion overrode a later decision.
 - [deleted-attempt-commits](checkpoints/deleted-attempt-commits.md): An attempt committed after its deletion.
+- [deleted-checkpoint-listed](checkpoints/deleted-checkpoint-listed.md): A deleted checkpoint was listed as unreadable.
 - [early-fence](checkpoints/early-fence.md): An early expiry fence made unapplied commits ambiguous.
 - [failed-diff-keeps-lease](checkpoints/failed-diff-keeps-lease.md): A failed `checkpoint diff` kept its lease.
 - [forgotten-call-failures](checkpoints/forgotten-call-failures.md): A call that failed before it was queued did not fail the commit or the wait for gets.
@@ -54,6 +55,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 - [cancelled-write-keeps-time](files/cancelled-write-keeps-time.md): A cancelled write changed a file without its modification time.
 - [concurrent-renames](files/concurrent-renames.md): Concurrent renames to one name blocked each other.
+- [delayed-append-keeps-time](files/delayed-append-keeps-time.md): A delayed append left the modification time unchanged.
 - [failed-write-modification-time](files/failed-write-modification-time.md): Writes before a failed one did not advance the modification time.
 - [file-reservation-after-rollback](files/file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
 - [interrupted-write-keeps-time](files/interrupted-write-keeps-time.md): An interrupted large write changed a file without its modification time.
@@ -115,6 +117,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [possible-base-counts-as-ancestor](incremental/possible-base-counts-as-ancestor.md): One of several possible bases counted as an ancestor.
 - [possible-base-hides-plain-variable](incremental/possible-base-hides-plain-variable.md): A repeated step ignores a possible base's non-incremental variable.
 - [repeated-step-continues-other-branch](incremental/repeated-step-continues-other-branch.md): A repeated step continued from an abandoned branch.
+- [retention-setting-hides-array](incremental/retention-setting-hides-array.md): A backup omits an array named `incremental/...` after `set_retention` (open).
 - [rollback-leaks-incremental-arrays](incremental/rollback-leaks-incremental-arrays.md): A restored incremental array outlives its checkpoints (open).
 - [unknown-commit-after-restart-is-refused](incremental/unknown-commit-after-restart-is-refused.md): A restarted job cannot continue from a first commit with an unknown outcome.
 - [unknown-commit-refuses-next-step](incremental/unknown-commit-refuses-next-step.md): The step after a commit with an unknown outcome was refused.
@@ -170,6 +173,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [mount-untraceable-callers](mount/mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
 - [permissions-in-other-pid-namespace](mount/permissions-in-other-pid-namespace.md): A caller in another PID namespace kept a removed permission.
 - [snapshot-page-fault-signal](mount/snapshot-page-fault-signal.md): A signal failed a page fault on a snapshot mount.
+- [write-back-failed-queue-writes](mount/write-back-failed-queue-writes.md): A failed queue's other writes replaced later ones.
 - [write-back-full-quota](mount/write-back-full-quota.md): gfortran missed the first write that exceeded a quota.
 - [write-back-lost-writes](mount/write-back-lost-writes.md): A sync, a directory's rename and the exit succeeded after a lost write.
 - [write-back-old-time](mount/write-back-old-time.md): `stat` showed the old time after a queued write.
@@ -311,6 +315,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [old-index-replicas](recovery/old-index-replicas.md): Old index replicas rolled a group back.
 - [old-voters](recovery/old-voters.md): Old voters started a pool service.
 - [powered-off-voters](recovery/powered-off-voters.md): `pool recover` left the pool stopped if the lost hosts were powered off.
+- [quorum-lacks-failover](recovery/quorum-lacks-failover.md): `--accept-loss` ignored a failover that a working quorum lacked.
 - [recovery-of-running-servers](recovery/recovery-of-running-servers.md): `pool recover` on running servers lost failovers, and with them acknowledged writes.
 - [recovery-with-retired-seeds](recovery/recovery-with-retired-seeds.md): `pool recover` knew only retired servers.
 - [restore-misses-voter](recovery/restore-misses-voter.md): After a restore that missed one voter, the groups stayed unserved.
