@@ -6,9 +6,9 @@
 
 **Cause.** The survey of a cold start needed over half of the reachable servers, which include the draining ones.
 
-**Fix.** Enough answers of the servers that are not draining also suffice. Over half of them would be unsafe: draining servers raise the limit
+**Fix.** Enough answers of the servers that are not draining also suffice, [if every voter answers](drained-start-omits-voter.md). Over half of them would be unsafe: draining servers raise the limit
 of automatic exclusion, so 10 of the 20 others in a pool of 40 can be marked down, and with two old disks they are a majority with an outdated map.
-The answers must therefore also outnumber that limit by three. All such servers suffice if they include every voter, since three voters have logged each later entry.
+The answers must therefore also outnumber that limit by three. All such servers suffice, since three voters have logged each later entry.
 
 `wait` also ignores silent draining servers, since more of them can be gone than can be marked down. Misplaced stripes show whether one is still needed.
 

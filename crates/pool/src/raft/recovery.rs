@@ -209,7 +209,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
         let is_grace_over = majority_time.is_some_and(|time| now >= time + GRACE_PERIOD);
         let newest = (!is_verified).then(find_newest_publication);
         let newest_map = newest.as_ref().and_then(|newest| newest.map.as_ref());
-        let missing_count = newest_map.map_or(0, |map| surveys.count_missing_answers(map, &membership));
+        let missing_count = newest_map.map_or(0, |map| surveys.count_missing_answers(map, coverage));
         // Only the own log is replayed, so a voter with a shorter one follows the first that runs.
         let is_first = !answers.keys().any(|&id| is_current(&answers, id));
         let missing_change = newest

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::loss_evidence::ReplicaBounds;
-use super::recovery::VoterStatus;
+use super::recovery::{Coverage, VoterStatus};
 use super::{Membership, VoterId};
 use crate::DirectoryHistory;
 use crate::message::{PeerRequest, call_peer};
@@ -118,35 +118,29 @@ impl SurveyResults {
     }
 
     /// Returns how many more of the reachable servers of `map` must answer before it counts as the newest map.
-    pub fn count_missing_answers(&self, map: &PoolMap, membership: &Membership) -> usize {
-        let has_draining_voter =
-            membership.nodes().any(|(_, host)| map.get_server(host.server).is_none_or(is_draining));
-        count_missing_answers(map, has_draining_voter, |entry| self.answers.contains_key(&entry.address))
+    pub fn count_missing_answers(&self, map: &PoolMap, coverage: Coverage) -> usize {
+        count_missing_answers(map, coverage, |entry| self.answers.contains_key(&entry.address))
     }
 }
 
-fn is_draining(entry: &ServerEntry) -> bool {
-    entry.state == ServerState::Draining
-}
-
-/// Either enough reachable servers must answer, or enough of those that are not draining.
-fn count_missing_answers(
-    map: &PoolMap,
-    has_draining_voter: bool,
-    has_answered: impl Fn(&ServerEntry) -> bool,
-) -> usize {
+/// Either enough reachable servers must answer, or every voter and enough of the servers that are not draining.
+fn count_missing_answers(map: &PoolMap, coverage: Coverage, has_answered: impl Fn(&ServerEntry) -> bool) -> usize {
     let count_servers = |is_counted: &dyn Fn(&ServerEntry) -> bool| {
         let servers = map.servers.iter().filter(|entry| entry.is_reachable() && is_counted(entry));
         (servers.clone().count(), servers.filter(|entry| has_answered(entry)).count())
     };
     let (server_count, answer_count) = count_servers(&|_| true);
-    let (up_count, up_answer_count) = count_servers(&|entry| !is_draining(entry));
-    // Draining servers raise the limit of those that can be marked down, and so miss later maps. The answers must
-    // outnumber those and two old disks. If they include every voter, three have each later entry in their logs.
-    let outdated_count_max = DownCounts::new(map, &[]).compute_down_count_bound() + PARITY_COUNT_MIN;
-    let sufficient_count = if has_draining_voter || up_count < VOTER_COUNT { usize::MAX } else { up_count };
-    let required_up_count = compute_required_answer_count(up_count).max(sufficient_count.min(outdated_count_max + 1));
     let missing_count = compute_required_answer_count(server_count).saturating_sub(answer_count);
+    let (up_count, up_answer_count) = count_servers(&|entry| entry.state != ServerState::Draining);
+    // A silent voter can have served with the draining servers and two voters whose disks are now old. If all voters
+    // answer, three have logged each later entry.
+    if coverage != Coverage::Complete || up_count < VOTER_COUNT {
+        return missing_count;
+    }
+    // Draining servers raise the limit of those that can be marked down, and so miss later maps. The answers must
+    // outnumber those and two old disks, or be complete.
+    let outdated_count_max = DownCounts::new(map, &[]).compute_down_count_bound() + PARITY_COUNT_MIN;
+    let required_up_count = compute_required_answer_count(up_count).max(up_count.min(outdated_count_max + 1));
     missing_count.min(required_up_count.saturating_sub(up_answer_count))
 }
 
@@ -178,7 +172,7 @@ mod tests {
         up_count: usize,
         draining_count: usize,
         domain_size: usize,
-        has_draining_voter: bool,
+        coverage: Coverage,
     ) -> Option<usize> {
         let create_server = |index| NewServer {
             address: format!("127.0.0.1:{}", 1000 + index),
@@ -191,18 +185,23 @@ mod tests {
         map.servers[up_count..].iter_mut().for_each(|entry| entry.state = ServerState::Draining);
         let has_answered =
             |entry: &ServerEntry, count| map.servers[..count].iter().any(|up| up.address == entry.address);
-        (0..=up_count)
-            .find(|&count| count_missing_answers(&map, has_draining_voter, |entry| has_answered(entry, count)) == 0)
+        (0..=up_count).find(|&count| count_missing_answers(&map, coverage, |entry| has_answered(entry, count)) == 0)
     }
 
     #[test]
     fn a_start_without_draining_servers_needs_more_answers_than_servers_can_be_outdated() {
-        assert_eq!(find_required_count(14, 0, 1, false), Some(8));
-        assert_eq!(find_required_count(7, 7, 1, false), Some(6));
+        assert_eq!(find_required_count(14, 0, 1, Coverage::Complete), Some(8));
+        assert_eq!(find_required_count(7, 7, 1, Coverage::Complete), Some(6));
         // Ten servers can be marked down, or 13 with a rack of four.
-        assert_eq!(find_required_count(20, 20, 1, false), Some(13));
-        assert_eq!(find_required_count(20, 20, 4, false), Some(16));
-        assert_eq!(find_required_count(5, 35, 1, false), Some(5));
-        assert_eq!(find_required_count(5, 35, 1, true), None);
+        assert_eq!(find_required_count(20, 20, 1, Coverage::Complete), Some(13));
+        assert_eq!(find_required_count(20, 20, 4, Coverage::Complete), Some(16));
+        assert_eq!(find_required_count(5, 35, 1, Coverage::Complete), Some(5));
+    }
+
+    #[test]
+    fn a_start_without_draining_servers_needs_every_voter() {
+        assert_eq!(find_required_count(14, 0, 1, Coverage::Majority), Some(8));
+        assert_eq!(find_required_count(7, 7, 1, Coverage::Majority), None);
+        assert_eq!(find_required_count(5, 35, 1, Coverage::Majority), None);
     }
 }
