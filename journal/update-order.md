@@ -16,6 +16,7 @@ cause is admitted too, so a repetition that ends with `NotFound` does not leave 
 Equal effects do not conflict. Otherwise only about ln(n) of n ranks that create one container would pass in each round.
 
 **Cost.** One more round trip for each such update. The commit of a checkpoint, its retention and leases draw no ticket: they have conditions or fences, or expire.
+A client whose round trip exceeds the interval of others' conflicting updates of one subject times out (case `renewals_starve_slow_client`).
 A credential's registration and revocation need none, because nothing undoes a revocation.
 
 **Not covered.** `pool recover` does not pass through the leader. `pool extend` has no subject, because no later call removes an address from the map.
