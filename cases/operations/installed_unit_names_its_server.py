@@ -16,9 +16,13 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 def check_behaviour(pool):
     prefix, build_directory = Path("a b&%i$x").absolute(), Path("build").absolute()
     (build_directory / "release").mkdir(parents=True)
-    for name in ["cargo", "epochstore-server", "libepochstore_ffi.so", "libepochstore_ffi.a"]:
+    for name in ["cargo", "epochstore-server", "libepochstore_ffi.so"]:
         (build_directory / "release" / name).write_text("#!/bin/sh\necho epochstore-ffi@1.0.0\n")
         (build_directory / "release" / name).chmod(0o755)
+    # The script renames the symbols of the static library, so that must be a valid archive.
+    Path("mock.c").write_text("int mock_symbol;\n")
+    run_process("cc", "-c", "mock.c", check=True)
+    run_process("ar", "rc", build_directory / "release/libepochstore_ffi.a", "mock.o", check=True)
     variables = {"PREFIX": str(prefix), "PROFILE": "release", "CARGO_TARGET_DIR": str(build_directory), "MPICC": "none"}
     variables["PATH"] = f"{build_directory / 'release'}:{os.environ['PATH']}"
     run_process(REPOSITORY / "scripts/install-native", check=True, env=os.environ | variables)
