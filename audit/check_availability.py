@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from audit.checkpoint_model import ATTEMPT_KINDS, CheckpointModel, get_process_name
 from audit.history import Call, Violation, select_calls
 from audit.variables import INCREMENTAL_VARIABLE
-from audit.workload import HISTORY_WINDOW_SECONDS
+from audit.workload import HISTORY_WINDOW_SECONDS, JOB_TIMEOUT_SECONDS
 
 _OUTAGE_ERRORS = ("UnavailableError", "DataUnreadableError", "OutcomeUnknownError")
 _UNCONDITIONAL_REFUSALS = {
@@ -21,9 +21,11 @@ _CLOCK_ERROR_SECONDS = 0.25
 # A call that is pending for this long at the end of another client's pause counts as waiting for it.
 _BLOCKED_SECONDS = 4.0
 # A commit waits this long for one of its own ranks that has flushed inside a `with` block, and is then refused.
-_BLOCK_EXIT_TIMEOUT_SECONDS = 5.0
+_BLOCK_EXIT_TIMEOUT_SECONDS = JOB_TIMEOUT_SECONDS
 # Only the refusal at the end of that timeout has this text.
-_BLOCK_EXIT_TIMEOUT_TEXT = "have died inside their `with` block after a flush"
+_BLOCK_EXIT_TIMEOUT_TEXT = "no close has followed"
+_PUT_AFTER_CLOSE_TEXT = "writers have written again"
+_POOL_RESTART_TEXT = "the whole pool was restarted"
 
 Period = tuple[float, float]
 
@@ -80,6 +82,12 @@ def _is_expected_attempt_refusal(call: Call, model: CheckpointModel) -> bool:
     if error == "AlreadyExistsError":
         return model.has_conflict(attempt_id)
     if call.kind == "commit" and error == "ConditionFailedError":
+        if _PUT_AFTER_CLOSE_TEXT in call.message:
+            return bool(model.list_puts_after_counted_close(attempt_id))
+        if _POOL_RESTART_TEXT in call.message and model.get_writer_count(attempt_id) == 1:
+            # Only an attempt with an exact writer count survives a restart of the whole pool.
+            period = model.begins[attempt_id].start_time, call.end_time
+            return any(outage.overlaps_period(*period) for outage in select_calls(model.calls, "outage"))
         return (
             model.has_unflushed_puts(attempt_id)
             or any(put.is_undecided for put in model.list_calls(attempt_id, "put"))

@@ -41,6 +41,8 @@ def _check_commit(model: CheckpointModel, commit: Call) -> Iterator[Violation]:
     yield from _check_fence(model, commit)
     if model.has_unflushed_puts(attempt_id):
         yield Violation("commit", "the commit succeeded although a rank has unflushed puts", commit)
+    if any(put.is_acknowledged for put in model.list_puts_after_counted_close(attempt_id)):
+        yield Violation("commit", "the commit succeeded although a counted rank has put after its block", commit)
     if model.list_calls(attempt_id, "raise_exception"):
         yield Violation("commit", "the commit succeeded although a rank left its block by an exception", commit)
     if any(call.is_acknowledged for call in model.list_calls(attempt_id, "delete_attempt")):

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 
 import epochstore
 from audit.history import CallLog
-from audit.rank_client import FAILURES, Attempt, put_boxes, run_ranks
+from audit.rank_client import FAILURES, Attempt, AttemptPlan, put_boxes, run_ranks
 from audit.reader_client import close_checkpoint, list_checkpoints, open_checkpoint, read_rank_parts
 from audit.variables import FIELD_NAMES, INCREMENTAL_VARIABLE, build_whole_box, draw_boxes
 from audit.workload import Client, draw_tag
@@ -21,6 +21,9 @@ _RESTART_PROBABILITY = 0.9
 _REWIND_PROBABILITY = 0.1
 """How often a running job goes back to an earlier checkpoint."""
 _FAILURE_PROBABILITY = 0.4
+_PUT_AFTER_BLOCK_PROBABILITY = 0.3
+_EXACT_COUNT_PROBABILITY = 0.25
+"""How often an attempt with a put after a block has an exact writer count, with which its commit must fail."""
 _LARGE_ATTEMPT_INTERVAL = 25
 _FIELD_COUNT_WEIGHTS = {1: 8, 4: 8, 16: 8, len(FIELD_NAMES): 1}
 # A step is `time_index * _JOB_ID_LIMIT + job_id`, so that a job finds its attempt's id in a listing.
@@ -65,17 +68,18 @@ def _run_job(client: Client, attempt_indexes: Iterator[int]) -> None:
         step = (base_index + generator.choice(increments)) * _JOB_ID_LIMIT + job_id
         is_large = next(attempt_indexes) % _LARGE_ATTEMPT_INTERVAL == 0
         rank_count = 2 if is_large else generator.randint(2, 5)
-        with log.record_call("begin", step=step, base_id=base_id, is_explicit=is_explicit) as result:
+        plan = _draw_attempt_plan(generator, step, rank_count, is_large)
+        with log.record_call(
+            "begin", step=step, base_id=base_id, is_explicit=is_explicit, writer_count=plan.writer_count
+        ) as result:
             writer = run.begin_checkpoint(
                 step,
                 base_id=base_id if base_id and is_explicit else None,
                 no_base=is_explicit and not base_id,
-                writer_count=1 + rank_count,
+                writer_count=plan.writer_count,
             )
             result["id"] = attempt_id = _find_attempt_id(run, step)
-        if not _write_attempt(
-            client, generator, _draw_attempt(generator, run, writer, attempt_id, rank_count, is_large)
-        ):
+        if not _write_attempt(client, generator, Attempt(**vars(plan), run=run, writer=writer, id=attempt_id)):
             # A new job id, because the failed attempt stays listed.
             job_id, is_explicit = (job_id + 1) % _JOB_ID_LIMIT, generator.random() < 0.7
             continue
@@ -111,18 +115,19 @@ def _find_attempt_id(run: epochstore.Run, step: int) -> int:
     return infos[-1].id
 
 
-def _draw_attempt(
-    generator: random.Random,
-    run: epochstore.Run,
-    writer: epochstore.CheckpointWriter,
-    attempt_id: int,
-    rank_count: int,
-    is_large: bool,
-) -> Attempt:
+def _draw_attempt_plan(generator: random.Random, step: int, rank_count: int, is_large: bool) -> AttemptPlan:
     [field_count] = generator.choices(list(_FIELD_COUNT_WEIGHTS), list(_FIELD_COUNT_WEIGHTS.values()))
-    names = ["dense", "text"] + [INCREMENTAL_VARIABLE] * _has_incremental_variable(writer.step) + ["large"] * is_large
+    names = ["dense", "text"] + [INCREMENTAL_VARIABLE] * _has_incremental_variable(step) + ["large"] * is_large
     failure = generator.choice(FAILURES) if not is_large and generator.random() < _FAILURE_PROBABILITY else None
-    return Attempt(run, writer, attempt_id, draw_tag(generator), rank_count, names + FIELD_NAMES[:field_count], failure)
+    seed = draw_tag(generator)
+    put_generator = random.Random(f"{seed}/put-after-block")
+    has_put_after_block = failure == "death-in-put" or (
+        failure not in ("death", "exception") and put_generator.random() < _PUT_AFTER_BLOCK_PROBABILITY
+    )
+    # With a count of 1 such a put can commit, so that its elements and its atomicity are checked.
+    is_count_exact = not has_put_after_block or put_generator.random() < _EXACT_COUNT_PROBABILITY
+    writer_count = 1 + rank_count if is_count_exact else 1
+    return AttemptPlan(seed, rank_count, names + FIELD_NAMES[:field_count], failure, has_put_after_block, writer_count)
 
 
 def _write_attempt(client: Client, generator: random.Random, attempt: Attempt) -> bool:

@@ -50,6 +50,9 @@ class CheckpointModel:
     def get_step(self, attempt_id: int) -> int:
         return int(self.begins[attempt_id].arguments["step"])
 
+    def get_writer_count(self, attempt_id: int) -> int:
+        return int(self.begins[attempt_id].arguments["writer_count"])
+
     def list_calls(self, attempt_id: int, *kinds: str) -> list[Call]:
         return select_calls(self._attempt_calls[attempt_id], *kinds)
 
@@ -73,6 +76,15 @@ class CheckpointModel:
         """Return whether a rank ended inside its `with` block after a flush."""
         last_calls = {call.client: call for call in self.list_calls(attempt_id, "flush", "raise_exception")}
         return any(call.kind == "flush" and "leaves_block" not in call.arguments for call in last_calls.values())
+
+    def list_puts_after_counted_close(self, attempt_id: int) -> list[Call]:
+        """Return the puts that ranks began after their `with` block, if the attempt's writer count is above 1."""
+        if self.get_writer_count(attempt_id) <= 1:
+            return []
+        flushes = self.list_calls(attempt_id, "flush")
+        close_times = {call.client: call.end_time for call in flushes if "leaves_block" in call.arguments}
+        puts = self.list_calls(attempt_id, "put")
+        return [put for put in puts if put.start_time >= close_times.get(put.client, math.inf)]
 
     def has_conflict(self, attempt_id: int) -> bool:
         values: dict[tuple[str, str], object] = {}

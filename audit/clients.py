@@ -19,7 +19,7 @@ from audit.object_client import read_all_objects, read_hot_windows, run_bulk_cli
 from audit.operator_client import run_checkpoint_operator, run_guest, run_object_operator
 from audit.reader_client import read_all_checkpoints, run_analyst
 from audit.shared_file_client import read_all_shared_files, run_shared_file_client
-from audit.workload import GUEST_POOL_FILE_NAME, Client
+from audit.workload import GUEST_POOL_FILE_NAME, JOB_TIMEOUT_SECONDS, Client
 
 _ROLES = {
     "objects": run_object_client,
@@ -94,7 +94,7 @@ class ClientProcesses:
 
 def run_client(name: str, directory: str, pool_path: str, container_prefix: str, seed: str) -> None:
     role = name.partition("-")[0]
-    timeout = _PROBE_TIMEOUT_SECONDS if role == "probe" else None
+    timeout = {"probe": _PROBE_TIMEOUT_SECONDS, "job": JOB_TIMEOUT_SECONDS}.get(role)
     log = CallLog(Path(directory), name)
     own_pool_path = Path(directory, GUEST_POOL_FILE_NAME) if role == "guest" else Path(pool_path)
     # The log has the error, and the checks decide whether it is allowed.

@@ -45,16 +45,24 @@ _OVERWRITTEN_VARIABLE_COUNT = 7
 
 
 @dataclass(frozen=True)
-class Attempt:
-    """What all ranks know. `failure` is one of `FAILURES`, which rank 0 then causes."""
+class AttemptPlan:
+    """What a job draws before it begins. `failure` is one of `FAILURES`, which rank 0 then causes."""
 
-    run: epochstore.Run
-    writer: epochstore.CheckpointWriter
-    id: int
     seed: int
     rank_count: int
     variable_names: list[str]
     failure: str | None
+    has_put_after_block: bool
+    writer_count: int
+
+
+@dataclass(frozen=True)
+class Attempt(AttemptPlan):
+    """What all ranks know."""
+
+    run: epochstore.Run
+    writer: epochstore.CheckpointWriter
+    id: int
 
 
 def run_ranks(client: Client, attempt: Attempt) -> bool:
@@ -141,7 +149,7 @@ class _Rank:
             signal.setitimer(signal.ITIMER_REAL, 10 ** self.generator.uniform(-3, -1.5))
             self.put_boxes("sparse", [build_whole_box("sparse")], "synchronous")
             signal.pause()
-        elif self.index == 0 and self.generator.random() < 0.3:
+        elif self.index == 0 and self.attempt.has_put_after_block:
             self.put_boxes("sparse", draw_boxes(self.generator, build_whole_box("sparse")), "synchronous")
 
     def define_variables(self) -> None:

@@ -13,6 +13,8 @@ from audit.history import CallLog
 
 HISTORY_WINDOW_SECONDS = 2.0
 """Short, so that aggregation runs throughout."""
+JOB_TIMEOUT_SECONDS = 30.0
+"""The default timeout. A commit waits this long for a rank that has flushed inside a `with` block."""
 CHUNK_BYTES = 16 << 20
 KEEP_COUNT = 3
 INITIAL_SNAPSHOT = "initial"

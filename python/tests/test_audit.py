@@ -14,11 +14,12 @@ import pytest
 
 import epochstore
 from audit.checker import find_violations, summarize_history
+from audit.checkpoint_model import CheckpointModel
 from audit.history import Call, load_calls, select_calls
 from audit.payload import encode_runs, generate_bytes, matches_tag
 from audit.recorder import Settings, record_history
 from audit.variables import COMPRESSIBLE_TAG_BIT, Box, build_whole_box, compute_digest, generate_elements
-from audit.workload import KEEP_COUNT, get_object_container
+from audit.workload import JOB_TIMEOUT_SECONDS, KEEP_COUNT, get_object_container
 from local_pool import BINARY_PATH
 
 FAULTS = ["kill-job", "empty-disk", "kill-client"]
@@ -127,6 +128,15 @@ def commit_without_flush(calls: list[Call]) -> None:
     append_call(calls, "put", put.arguments).client = put.client
 
 
+@expect_violation("commit: the commit succeeded although a counted rank has put after its block")
+def commit_put_after_block(calls: list[Call]) -> None:
+    attempt_id = find_last_call(calls, "commit").arguments["id"]
+    CheckpointModel(calls).begins[attempt_id].arguments["writer_count"] = 3
+    close = find_last_call(calls, "flush", id=attempt_id, leaves_block=True)
+    arguments = find_last_call(calls, "put", id=attempt_id, variable="sparse").arguments | {"mode": "synchronous"}
+    calls.insert(calls.index(close) + 1, Call(close.client, "put", close.end_time, arguments, close.end_time))
+
+
 @expect_violation("retention")
 def lose_checkpoint(calls: list[Call]) -> None:
     find_last_call(calls, "list_checkpoints").result["ids"].remove(find_last_call(calls, "commit").arguments["id"])
@@ -205,8 +215,9 @@ class History:
         call.client = client
         return call
 
-    def begin_attempt(self, attempt_id: int, step: int = 0, base_id: int = 0) -> None:
-        self.add_call("job-0+0", "begin", {"step": step, "base_id": base_id, "is_explicit": False}, id=attempt_id)
+    def begin_attempt(self, attempt_id: int, step: int = 0, base_id: int = 0, writer_count: int = 3) -> None:
+        arguments = {"step": step, "base_id": base_id, "is_explicit": False, "writer_count": writer_count}
+        self.add_call("job-0+0", "begin", arguments, id=attempt_id)
 
     def add_rank_call(self, attempt_id: int, kind: str, rank: int = 0, **arguments: object) -> Call:
         return self.add_call(f"job-0+0.{attempt_id}.{rank}", kind, {"id": attempt_id, **arguments})
@@ -215,9 +226,10 @@ class History:
         self.add_rank_call(attempt_id, "define", rank, name=name, value=None)
         return self.add_rank_call(attempt_id, "put", rank, variable=name, boxes=[box], tag=tag, mode="synchronous")
 
-    def commit_attempt(self, attempt_id: int, is_acknowledged: bool = True) -> None:
+    def commit_attempt(self, attempt_id: int, is_acknowledged: bool = True, message: str = "") -> None:
         commit = self.add_call("job-0+0", "commit", {"id": attempt_id}, epoch=100 * attempt_id)
         commit.error = None if is_acknowledged else "ConditionFailedError"
+        commit.message = message
 
     def commit_steps(self, steps: list[int], first_id: int = 1) -> list[int]:
         for attempt_id, step in enumerate(steps, first_id):
@@ -345,6 +357,49 @@ def refuse_complete_attempt(history: History, is_altered: bool) -> None:
     history.commit_attempt(1, not is_altered)
 
 
+PUT_AFTER_BLOCK_MESSAGE = "1 writers have written again after a `with` block or close() had counted them as finished"
+POOL_RESTART_MESSAGE = "the whole pool was restarted or restored since the attempt began"
+
+
+def put_after_block(history: History, writer_count: int = 3, closing_rank: int = 0) -> None:
+    """Begin attempt 1, in which rank 0 puts after `closing_rank` has left its block."""
+    history.begin_attempt(1, writer_count=writer_count)
+    history.add_rank_call(1, "flush", closing_rank, leaves_block=True)
+    history.put_box(1, "sparse", build_whole_box("sparse"), 7)
+
+
+@define_scenario("commit: the commit succeeded although a counted rank has put after its block")
+def commit_put_after_counted_close(history: History, is_altered: bool) -> None:
+    put_after_block(history, writer_count=2 if is_altered else 1)
+    history.commit_attempt(1)
+
+
+@define_scenario("availability: the error has no documented cause")
+def refuse_put_after_uncounted_close(history: History, is_altered: bool) -> None:
+    put_after_block(history, writer_count=1 if is_altered else 2)
+    history.commit_attempt(1, False, PUT_AFTER_BLOCK_MESSAGE)
+
+
+@define_scenario("availability: the error has no documented cause")
+def refuse_put_after_close_of_another_rank(history: History, is_altered: bool) -> None:
+    put_after_block(history, closing_rank=1 if is_altered else 0)
+    history.commit_attempt(1, False, PUT_AFTER_BLOCK_MESSAGE)
+
+
+@define_scenario("availability: the error has no documented cause")
+def refuse_put_after_block_with_another_cause(history: History, is_altered: bool) -> None:
+    put_after_block(history)
+    history.commit_attempt(1, False, "a rank has failed" if is_altered else PUT_AFTER_BLOCK_MESSAGE)
+
+
+@define_scenario("availability: the error has no documented cause")
+def report_pool_restart_without_outage(history: History, is_altered: bool) -> None:
+    put_after_block(history, writer_count=1)
+    if not is_altered:
+        history.add_call("recorder", "outage", {})
+    history.commit_attempt(1, False, POOL_RESTART_MESSAGE)
+
+
 def refuse_commit_across_pause(history: History, seconds: float, leaves_block: bool = False) -> Call:
     """Add a refused commit that takes `seconds`, and ends just after an unrelated client resumes."""
     history.begin_attempt(1)
@@ -354,7 +409,7 @@ def refuse_commit_across_pause(history: History, seconds: float, leaves_block: b
     history.add_rank_call(1, "raise_exception", rank=1)
     history.commit_attempt(1, is_acknowledged=False)
     commit = history.calls[-1]
-    commit.message = "1 ranks have died inside their `with` block after a flush, or have not left it"
+    commit.message = "no close has followed 1 flushes: a rank has died, or must close its handle"
     commit.end_time = commit.start_time + seconds
     pause = history.add_call("recorder", "pause_client", {"client": "objects-1"})
     pause.start_time, pause.end_time = commit.end_time - 5.1, commit.end_time - 0.1
@@ -363,24 +418,24 @@ def refuse_commit_across_pause(history: History, seconds: float, leaves_block: b
 
 @define_scenario("P6")
 def wait_longer_than_for_own_rank(history: History, is_altered: bool) -> None:
-    refuse_commit_across_pause(history, 9.1 if is_altered else 5.6)
+    refuse_commit_across_pause(history, JOB_TIMEOUT_SECONDS + (4.1 if is_altered else 0.6))
 
 
 @define_scenario("P6")
 def wait_although_refused_before_the_block_timeout(history: History, is_altered: bool) -> None:
-    commit = refuse_commit_across_pause(history, 5.6)
+    commit = refuse_commit_across_pause(history, JOB_TIMEOUT_SECONDS + 0.6)
     if is_altered:
         commit.message = "step 0 cannot commit: a rank has failed"
 
 
 @define_scenario("P6")
 def wait_although_all_ranks_left_their_blocks(history: History, is_altered: bool) -> None:
-    refuse_commit_across_pause(history, 5.6, leaves_block=is_altered)
+    refuse_commit_across_pause(history, JOB_TIMEOUT_SECONDS + 0.6, leaves_block=is_altered)
 
 
 @define_scenario("P6")
 def wait_during_pause_of_another_job(history: History, is_altered: bool) -> None:
-    commit = refuse_commit_across_pause(history, 11.6)
+    commit = refuse_commit_across_pause(history, JOB_TIMEOUT_SECONDS + 6.6)
     pause = history.add_call("recorder", "pause_client", {"client": "job-1" if is_altered else "job-0"})
     pause.start_time, pause.end_time = commit.start_time + 0.2, commit.start_time + 6.2
 
