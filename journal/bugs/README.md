@@ -305,6 +305,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [diverged-voter](recovery/diverged-voter.md): A voter of a discarded history was elected.
 - [drain-trusts-old-copy](recovery/drain-trusts-old-copy.md): A drain trusted corrupt copies on its destination.
 - [drained-servers-block-start](recovery/drained-servers-block-start.md): A start needed the drained servers.
+- [drained-start-omits-voter](recovery/drained-start-omits-voter.md): A start without the drained servers lost an acknowledged change.
 - [dropped-restart-gaps](recovery/dropped-restart-gaps.md): After 4,096 restarts, a discarded epoch returned the backup's values.
 - [flush-lost-in-restore](recovery/flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-log-positions](recovery/forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
@@ -386,6 +387,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 ## tests
 
 - [audit-deducts-absent-wait](tests/audit-deducts-absent-wait.md): The audit excused a commit that had not waited for its worker.
+- [audit-put-after-block](tests/audit-put-after-block.md): The audit did not know two rules of a commit.
 - [checker-misses-lost-stripes](tests/checker-misses-lost-stripes.md): The checker could miss two deliberate bugs.
 - [hung-devices-test](tests/hung-devices-test.md): The test of hung devices required unreadable stripes that rebuild can prevent.
 - [lowest-python-versions](tests/lowest-python-versions.md): The package accepted versions of its dependencies that do not work.
