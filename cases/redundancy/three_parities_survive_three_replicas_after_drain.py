@@ -1,7 +1,7 @@
 """A container of 15+3 must survive the loss of three disks just after a drain has replaced an index replica of its group.
 
-The pool has one group, which a client keeps busy, so the new replica is still a witness. The three other replicas then lose
-their disks. The drained server keeps running. `pool recover --accept-loss` is allowed. The control waits for the witness's backfill.
+The pool has one group, which a client keeps busy, so a witness would not be backfilled yet. The three other replicas then lose
+their disks. The drained server keeps running. `pool recover --accept-loss` is allowed. The control waits until the pool has settled.
 Promises: OP1. Kind: loss of acknowledged data after three faults.
 """
 

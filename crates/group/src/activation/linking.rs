@@ -2,7 +2,8 @@
 //!
 //! The new leader compares its log with those of the other survivors, and takes the records that it lacks. Each survivor
 //! then gets those that it lacks itself, and links its log to the new configuration. A fourth replica starts as a
-//! witness. If fewer than three replicas can be linked, the leader installs images after all.
+//! witness. If fewer than three replicas can be linked, the leader installs images after all. It also does so instead
+//! of adding a witness if all former replicas run and the index has a stripe with three parities.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -83,7 +84,13 @@ impl Activation {
             Some((survivor, PeerMessage::Link { configuration: self.configuration.clone(), predecessor, tail }))
         };
         let links: BTreeMap<_, _> = ends.into_iter().filter_map(build_link).collect();
-        if links.len() + 1 < REPLICA_COUNT_MIN {
+        // A witness leaves the state on three disks, which stripes with three parities may lose. A planned change
+        // therefore installs images, although the group does not serve meanwhile.
+        let is_running = |instance: &ServerInstance| context.get_reachable_instance(instance.server) == Some(*instance);
+        let needs_copy = links.len() + 1 < self.configuration.replicas.len()
+            && replica.configuration.replicas.iter().all(is_running)
+            && replica.state.index.iter_holder_lists().any(|(_, list)| list.parity_count > 2);
+        if links.len() + 1 < REPLICA_COUNT_MIN || needs_copy {
             context.count_rare_event("too few survivors to link");
             let state = replica.state.clone();
             replicas.insert(predecessor, replica);
