@@ -35,7 +35,7 @@ pub(crate) struct Description {
     /// That of the source's pool. An accepted loss changes it, and may change the state at `epoch`.
     pub(crate) restored_version: Option<CatalogVersion>,
     pub(crate) options: ContainerOptions,
-    /// Whether the delta omits the values and arrays of a run.
+    /// Whether the delta omits the values and arrays of a run. It always omits the run's retention.
     pub(crate) is_run: bool,
     /// The stored value of the run's retention.
     pub(crate) keep_count: Option<Bytes>,

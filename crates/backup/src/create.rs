@@ -11,7 +11,7 @@ use epochstore_archive::{
     Archive, ArchiveHeader, ArchiveId, Part, Pipeline, Progress, RecordLoad, RecordStream, run_blocking, sync_directory,
 };
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, RUN_OBJECT, SETTINGS_DKEY};
-use epochstore_client::{Container, DeltaExclusions, DeltaReader, Epoch, Error, PendingBatch, ReadPosition, Result};
+use epochstore_client::{Container, DeltaReader, Epoch, Error, PendingBatch, ReadPosition, Result};
 use epochstore_dataset::{Run, TransferOptions};
 use epochstore_protocol::{CatalogVersion, draw_random_bytes};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -109,7 +109,11 @@ impl BackupWriter<'_> {
         let checkpoints = self.snapshots.hold_checkpoints(&self.set).await?;
         let snapshot = self.snapshots.create_snapshot().await?;
         let (epoch, restored_version) = (snapshot.epoch, self.get_restored_version());
-        let is_run = Run::new_on_static_runtime(self.container.clone()).has_records(epoch).await?;
+        let (run_object, position) = (self.container.open_object(RUN_OBJECT)?, ReadPosition::Epoch(epoch));
+        let keep_count = run_object.get(SETTINGS_DKEY, KEEP_COUNT_AKEY, &position).await?.value;
+        // A rollback by an earlier release may have removed all records of a run with checkpoints, except its setting.
+        let is_run = (keep_count.is_some() && !checkpoints.is_empty())
+            || Run::new_on_static_runtime(self.container.clone()).has_records(epoch).await?;
         // The snapshot may have waited for an accepted loss.
         let can_continue = |base: &Description| (base.is_run, base.restored_version) == (is_run, restored_version);
         let base = previous.filter(|base| can_continue(&base.description)).map(|base| Base {
@@ -117,8 +121,6 @@ impl BackupWriter<'_> {
             id: base.get_id(),
             epoch: base.description.epoch,
         });
-        let (run_object, position) = (self.container.open_object(RUN_OBJECT)?, ReadPosition::Epoch(epoch));
-        let keep_count = run_object.get(SETTINGS_DKEY, KEEP_COUNT_AKEY, &position).await?.value;
         let mut description = Description {
             set_id: self.set.get_id(),
             number,
@@ -211,7 +213,7 @@ impl BackupWriter<'_> {
         let &Description { base, epoch, restored_version, is_run, .. } = description;
         let (container, exclusions) = (
             self.container.with_required_snapshot(epoch, restored_version),
-            if is_run { Run::OWN_DATA } else { DeltaExclusions::NONE },
+            if is_run { Run::OWN_DATA } else { Run::OWN_SETTINGS },
         );
         DeltaReader::open(&container, base.map_or(Epoch::ZERO, |base| base.epoch), epoch, exclusions).await
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use epochstore_archive::{Archive, Part};
-use epochstore_client::run_settings::RUN_OBJECT;
+use epochstore_client::run_settings::{KEEP_COUNT_AKEY, RUN_OBJECT, SETTINGS_DKEY};
 use epochstore_client::{DeltaExclusions, Epoch, Error, KeyRange, ReadPosition, Result, Snapshot};
 use epochstore_protocol::CheckpointId;
 
@@ -35,10 +35,20 @@ impl Run {
         array_prefixes: &[INCREMENTAL_PREFIX, ATTEMPT_PREFIX],
     };
 
-    /// Returns whether the container had been used as a run at `epoch`.
+    /// The values of a container without records: at most its retention setting.
+    pub const OWN_SETTINGS: DeltaExclusions =
+        DeltaExclusions { is_excluded_object: |object| object == RUN_OBJECT, ..DeltaExclusions::NONE };
+
+    /// Returns whether the container had been used as a run at `epoch`. A retention setting alone reserves no array names,
+    /// so it does not count.
     pub async fn has_records(&self, epoch: Epoch) -> Result<bool> {
-        let (object, first_key) = (open_run_object(self.get_container()), KeyRange { limit: 1, ..KeyRange::default() });
-        Ok(!object.list_dkeys(&first_key, &ReadPosition::Epoch(epoch)).await?.keys.is_empty())
+        let (object, position) = (open_run_object(self.get_container()), ReadPosition::Epoch(epoch));
+        let first_keys = KeyRange { limit: 2, ..KeyRange::default() };
+        if object.list_dkeys(&first_keys, &position).await?.keys.iter().any(|dkey| dkey[..] != *SETTINGS_DKEY) {
+            return Ok(true);
+        }
+        let akeys = object.list_akeys(SETTINGS_DKEY, &first_keys, &position).await?.keys;
+        Ok(akeys.iter().any(|akey| akey[..] != *KEEP_COUNT_AKEY))
     }
 
     /// Like [`Self::export_checkpoint`], for a checkpoint that may have been deleted, but whose epoch `snapshot` pins.
