@@ -33,10 +33,20 @@ impl Run {
         self.apply_verified_retention(epoch, &[]).await.map_err(Error::mark_possibly_applied)
     }
 
-    /// Returns the setting of [`Self::set_retention`].
+    /// Returns the setting of [`Self::set_retention`]. With a credential that may write, it first stops all delayed deletions
+    /// under an earlier setting.
     pub async fn get_retention(&self) -> Result<Option<NonZeroU32>> {
         self.check_background_commits()?;
-        self.load_keep_count().await
+        let object = open_run_object(self.get_container());
+        let stored = object.get(SETTINGS_DKEY, KEEP_COUNT_AKEY, &ReadPosition::Latest).await?.value;
+        let Some(stored) = stored else { return Ok(None) };
+        // The process that stored the setting may have been killed before it raised the fence.
+        match self.get_container().raise_retention_fence(stored.epoch).await {
+            Ok(()) | Err(Error::PermissionDenied(_)) => decode_record(&stored.value),
+            // The call is a read, and can be repeated.
+            Err(Error::OutcomeUnknown(cause)) => Err(Error::Unavailable(cause)),
+            Err(error) => Err(error),
+        }
     }
 
     pub(crate) async fn load_keep_count(&self) -> Result<Option<NonZeroU32>> {
