@@ -129,6 +129,8 @@ def test_parts_resume_with_another_count_and_outlast_retention(run: epochstore.R
         first = export_cdf5(checkpoint, path, part=(1, 2))
         assert (first.is_complete, export_cdf5(checkpoint, path, part=(1, 2)).written_bytes) == (False, 0)
     (data_path,) = path.parent.glob("output.nc.partial/*/data")
+    # The error depends on the format of the last dataset that this process has created, in any test.
+    netCDF4.Dataset("classic.nc", "w", format="NETCDF3_CLASSIC", diskless=True).close()
     with pytest.raises(OSError, match="Unknown file format"):
         netCDF4.Dataset(data_path)
     assert (path.exists(), count_leases(run)) == (False, 1)
