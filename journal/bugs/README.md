@@ -28,6 +28,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [failed-diff-keeps-lease](checkpoints/failed-diff-keeps-lease.md): A failed `checkpoint diff` kept its lease.
 - [forgotten-call-failures](checkpoints/forgotten-call-failures.md): A call that failed before it was queued did not fail the commit or the wait for gets.
 - [index-shard-claims](checkpoints/index-shard-claims.md): A reader waited for a paused reader.
+- [killed-keep](checkpoints/killed-keep.md): A killed `checkpoint keep` showed a count that a delayed deletion ignored; open for read-only credentials.
 - [late-close](checkpoints/late-close.md): A live rank's close that took 5 s lost the checkpoint.
 - [open-of-deleted-checkpoint](checkpoints/open-of-deleted-checkpoint.md): An open succeeded for a checkpoint that retention had just deleted.
 - [overwritten-strings](checkpoints/overwritten-strings.md): Overwritten strings were kept.
