@@ -4,13 +4,13 @@ The replies to a client are dropped while it deletes a snapshot. Its credential 
 Promise: OB11. Kind: one network fault. CASE_CONTROL=1 omits the revocation.
 """
 
-import subprocess
 import sys
 import time
 import tomllib
 
 from harness.namespaces import enter_network_namespace
-from harness.packet_filters import CLIENT_GROUP_ID, set_packet_rules
+from harness.packet_filters import set_packet_rules
+from request_delay_support import DELETE_SNAPSHOT, RequestDelay, is_pool_update
 from support import IS_CONTROL, assert_true, run_case, wait_until
 
 CLIENT_SOURCE = """
@@ -25,18 +25,22 @@ try:
 except epochstore.Error as error:
     print(repr(error))
 """
-MARK_RULE = f"meta skgid {CLIENT_GROUP_ID} ct state new ct mark set 1"
 
 
 def check_behaviour(pool):
     run = pool.open_run()
     path = pool.create_credential("run")
-    set_packet_rules(MARK_RULE)
-    options = {"group": CLIENT_GROUP_ID, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen([sys.executable, "-c", CLIENT_SOURCE, path], **options) as client:
+    delay = RequestDelay(pool)
+    mark_rule = f"meta skgid {delay.group_id} ct state new ct mark set 1"
+    set_packet_rules(mark_rule)
+    with delay.start_process(sys.executable, "-c", CLIENT_SOURCE, path, stderr=None) as client:
         assert_true(client.stdout.readline() == "ready\n", "the client failed without a fault")
-        set_packet_rules(MARK_RULE, "ct mark 1 ct direction reply drop")
+        # The deletion first draws a ticket, whose reply must arrive.
+        delay.delay_requests(lambda message: is_pool_update(message, DELETE_SNAPSHOT))
         print(file=client.stdin, flush=True)
+        delay.wait_for_request()
+        set_packet_rules(mark_rule, "ct mark 1 ct direction reply drop")
+        delay.release_requests()
         assert_true(wait_until(lambda: not run.list_snapshots(), 5), "the deletion did not reach the pool service")
         if not IS_CONTROL:
             pool.run_command("credential", "revoke", tomllib.loads(path.read_text())["credential"]["id"])
@@ -44,6 +48,7 @@ def check_behaviour(pool):
         set_packet_rules()
         result = client.stdout.readline().strip()
     assert_true("PermissionDenied" not in result, f"the snapshot is deleted, but the call failed with {result}")
+    assert_true(IS_CONTROL or "was revoked" in result, f"no retry has met the revocation: {result}")
     return result
 
 
