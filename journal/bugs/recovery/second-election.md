@@ -7,3 +7,6 @@ peers. That one then began a second election, which deposed the winner, and whic
 campaigned again until Raft's timeout. It happened in 4 of 360 starts of 0.4.0, and in 16 of 360 with the surveys of a cold start.
 
 A voter that has just seen another's vote now waits 0.3 s and polls again. `second_election_delays_cold_start` then showed it in none of 720 starts.
+
+A window remained, which a run of all tests showed in 1 of 180 starts: the later voter began its election 0.8 ms after the earlier one, before that one's vote request had arrived. Both had
+the same term, so the later deposed the winner, and the pool had no leader for 4 s. A voter now begins no first election within 0.1 s of its start. A cold start takes that much longer.

@@ -27,6 +27,8 @@ use crate::node::Node;
 /// How long an election at a cold start may take before this voter starts another.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(1);
 const OTHER_CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(300);
+/// A voter that has polled this one just before its start may campaign. Its vote request arrives within this time.
+const FIRST_CAMPAIGN_DELAY: Duration = Duration::from_millis(100);
 /// How long a campaign that can win is left alone after a leader's failure. It exceeds Raft's election timeout, so slow
 /// disks or links get at least that much time.
 const VIABLE_CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -73,7 +75,7 @@ pub(super) fn is_successor_awaited(failed_leader: Vote, vote: Option<Vote>, has_
 pub(super) async fn run_elections(node: &Arc<Node>, voter: &Voter, raft: &Raft) -> Result<()> {
     let mut failed_leaders = voter.failed_leader.subscribe();
     let mut awaited_vote = voter.store.get_vote().filter(|vote| vote.committed);
-    let mut observed_campaign = None;
+    let (mut observed_campaign, start_time) = (None, Instant::now());
     loop {
         let failed_leader = failed_leaders.borrow_and_update().filter(|&leader| voter.awaits_successor(leader));
         let delay = match failed_leader {
@@ -82,6 +84,7 @@ pub(super) async fn run_elections(node: &Arc<Node>, voter: &Voter, raft: &Raft) 
                 failed_leaders.changed().await.expect("the sender is a field of voter");
                 continue;
             }
+            None if start_time.elapsed() < FIRST_CAMPAIGN_DELAY => POLL_INTERVAL.min(FIRST_CAMPAIGN_DELAY),
             None => elect_first_leader(node, voter, raft, &mut awaited_vote).await,
         };
         sleep(delay).await;
