@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Epoch, Error, GroupId, MAP_WAIT_TIMEOUT, MapVersion, PoolMap, Response, Result, ServerInstance,
+    Epoch, Error, GroupId, MAP_WAIT_TIMEOUT_MAX, MapVersion, PoolMap, Response, Result, ServerInstance,
 };
 use epochstore_transport::get_known_addresses;
 use tokio::sync::watch;
@@ -79,10 +80,10 @@ impl PoolView {
     }
 
     /// Answers `Request::WaitForMap`.
-    pub(crate) async fn wait_for_newer_map(&self, known_version: MapVersion) -> Response {
+    pub(crate) async fn wait_for_newer_map(&self, known_version: MapVersion, timeout: Duration) -> Response {
         let mut placements = self.watch_placement();
         let newer_map = placements.wait_for(|placement| placement.get_map().version > known_version);
-        drop(tokio::time::timeout(MAP_WAIT_TIMEOUT, newer_map).await);
+        drop(tokio::time::timeout(timeout.min(MAP_WAIT_TIMEOUT_MAX), newer_map).await);
         self.build_map_response(known_version)
     }
 

@@ -59,7 +59,7 @@ impl Service for DiscardingServer {
     async fn handle_request(&self, _: &Claims, request: Request, _: &[u8], responder: Responder) {
         match request {
             Request::Fragment { .. } => self.unsynced.lock().push(responder),
-            Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
+            Request::GetMap { known_version, .. } | Request::WaitForMap { known_version, .. } => {
                 responder.send(Ok(Response::Map {
                     host_addresses: Vec::new(),
                     delta: self.map.compute_delta(known_version),

@@ -53,6 +53,7 @@ impl Call {
             session.request_map(MapVersion(0));
             return Err(Error::Unavailable(format!("server {server} is not in map_version={}", map.version)));
         };
+        session.shared.watchdog.record_request();
         let connector = session.shared.data_connections.choose_connector(request, &entry.address);
         Ok(Self {
             instance: ServerInstance { server, incarnation: entry.incarnation },
@@ -300,6 +301,11 @@ impl Session {
         entry.and_then(|entry| self.shared.data_connections.get_unresponsive_time(&entry.address)).unwrap_or_default()
     }
 
+    /// Returns the time since the last byte from `server`, or `None` if none has arrived on its present connections.
+    pub fn get_receive_age(&self, placement: &Placement, server: ServerId) -> Option<Duration> {
+        self.shared.data_connections.get_receive_age(&placement.get_map().get_server(server)?.address)
+    }
+
     fn close_silent_connections(&self, server: ServerId, timeout: Duration) {
         let placement = self.get_placement();
         if self.get_unresponsive_time(&placement, server) >= timeout
@@ -320,7 +326,9 @@ impl Session {
     async fn call_contact(&self, address: &str, request: &Request) -> Result<Result<Reply>, TimedOut> {
         let shared = &*self.shared;
         let (send_time, start_time) = (shared.watchdog.get_active_time(), Instant::now());
+        shared.watchdog.record_request();
         let mut reply = shared.control_connector.send_request(address, request, Payload::new());
+        let mut is_contact_checked = false;
         loop {
             tokio::select! {
                 biased;
@@ -338,7 +346,10 @@ impl Session {
             }
             // A map poll tells a slow pool service from a paused contact, and disconnects the latter.
             if start_time.elapsed() >= LAG_TIMEOUT {
-                self.request_map(MapVersion(0));
+                if !std::mem::replace(&mut is_contact_checked, true) {
+                    self.request_map(MapVersion(0));
+                }
+                self.watch_map();
             }
         }
     }

@@ -8,14 +8,19 @@
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::{GroupRequest, Request};
+use epochstore_protocol::{GroupRequest, MapVersion, PoolMap, Request, ServerId};
 use epochstore_transport::Connector;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 pub(crate) struct DataConnections {
     pub main: Connector,
     bypass: Connector,
     /// The highest target count in any receipt, or zero before the first.
     target_count_max: AtomicU16,
+    /// The servers at the connected addresses, under that map version.
+    servers: Mutex<(MapVersion, HashMap<String, SmallVec<[ServerId; 1]>>)>,
 }
 
 impl DataConnections {
@@ -24,6 +29,7 @@ impl DataConnections {
             main: control_connector.create_sibling(),
             bypass: control_connector.create_sibling(),
             target_count_max: 0.into(),
+            servers: Mutex::default(),
         }
     }
 
@@ -55,7 +61,36 @@ impl DataConnections {
         self.main.get_unresponsive_time(address).max(self.bypass.get_unresponsive_time(address))
     }
 
-    /// Returns the connector with that silence.
+    /// See [`Connector::get_receive_age`].
+    pub fn get_receive_age(&self, address: &str) -> Option<Duration> {
+        self.main.get_receive_age(address).into_iter().chain(self.bypass.get_receive_age(address)).min()
+    }
+
+    /// Returns the connected servers whose unresponsive time is at least `time_min`, with that time, in ascending order.
+    /// Its cost does not depend on the size of the pool, except after a new map.
+    pub fn list_servers(&self, map: &PoolMap, time_min: Option<Duration>) -> Vec<(ServerId, Option<Duration>)> {
+        let ((version, servers), mut listed) = (&mut *self.servers.lock(), Vec::new());
+        if std::mem::replace(version, map.version) != map.version {
+            servers.clear();
+        }
+        for connector in [&self.main, &self.bypass] {
+            connector.visit_connections(|address, unresponsive_time| {
+                if unresponsive_time < time_min {
+                    return;
+                }
+                if !servers.contains_key(address) {
+                    let matching = map.iter_servers().filter(|(_, entry)| entry.address == address);
+                    servers.insert(address.to_owned(), matching.map(|(server, _)| server).collect());
+                }
+                listed.extend(servers[address].iter().map(|&server| (server, unresponsive_time)));
+            });
+        }
+        listed.sort_unstable_by_key(|&(server, unresponsive_time)| (server, std::cmp::Reverse(unresponsive_time)));
+        listed.dedup_by_key(|(server, _)| *server);
+        listed
+    }
+
+    /// Returns the connector with the longer silence.
     pub fn find_silent_connector(&self, address: &str) -> &Connector {
         let is_main = self.main.get_unresponsive_time(address) >= self.bypass.get_unresponsive_time(address);
         if is_main { &self.main } else { &self.bypass }

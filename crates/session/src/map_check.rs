@@ -3,16 +3,21 @@
 //! A contact that is cut off from the pool service answers every poll with its old map, and a leader on its side of the
 //! partition holds requests without being silent. So while a request is overdue, the session also asks random servers
 //! for their map version. It uses the data connections, because a busy session has those already.
-//! While other requests succeed, the delay is almost certainly load, and checks are rare.
+//! While other requests succeed or advance in a queue, the delay is almost certainly load, and checks are rare.
+//!
+//! In a long wait, one of those servers holds a *backup poll*. The failure of either its fault domain or the contact's then
+//! delays no map, so both may hold their requests for seconds.
 //!
 //! A new contact costs three round trips, which take long on an overloaded host. So the session also asks a server that has
 //! refused its map, if the contact is late.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::{MapVersion, Request, ServerId};
+use epochstore_protocol::{MAP_WAIT_TIMEOUT_MAX, MapVersion, PoolMap, Request, ServerEntry, ServerId};
 use epochstore_transport::Payload;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Session;
@@ -21,11 +26,16 @@ use crate::watchdog::SUSPICION_TIMEOUT;
 
 /// A request is overdue after this long, by when a silent server is usually marked down.
 const OVERDUE_DURATION: Duration = Duration::from_millis(1200);
-/// A check runs once per this many consecutive ticks with an overdue request. In a stalled session, the interval starts
-/// at one tick and doubles up to this.
-const CHECK_INTERVAL_TICK_COUNT: u64 = 16;
-/// While the link of this host is congested, the checks of all its processes would take much of it.
-const CONGESTED_CHECK_INTERVAL_TICK_COUNT: u64 = 4 * CHECK_INTERVAL_TICK_COUNT;
+/// The interval of the checks while a request is overdue. In a stalled session, it starts at one tick and doubles up to this.
+const CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// Behind a queue or a congested link, the checks of all processes would add much to it.
+const QUEUED_CHECK_INTERVAL: Duration = Duration::from_secs(12);
+/// A check opens no connection in a session that has this many. They are as good a sample as random servers.
+const SAMPLE_CONNECTION_COUNT: usize = 16;
+/// A backup poll begins once the poller has waited for this long.
+const BACKUP_DELAY: Duration = Duration::from_millis(500);
+/// A backup poll that is unanswered for this long is replaced.
+const BACKUP_TIMEOUT: Duration = MAP_WAIT_TIMEOUT_MAX.saturating_add(Duration::from_secs(2));
 /// How long the contact has to deliver a map that a refusal has named.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A request is checked at this interval for whether it is still needed. One refusal per interval causes a request.
@@ -35,10 +45,10 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct MapCheck {
     /// Whether a request was overdue since the last tick.
     is_requested: AtomicBool,
-    /// The count of consecutive ticks with `is_requested`.
-    overdue_tick_count: AtomicU64,
+    /// The active times of the first of the consecutive ticks with `is_requested`, and of the last check since then.
+    overdue_times: Mutex<Option<(Duration, Option<Duration>)>>,
     /// When a refusal last scheduled a request, and the version that it named.
-    last_refusal: parking_lot::Mutex<Option<(Instant, MapVersion)>>,
+    last_refusal: Mutex<Option<(Instant, MapVersion)>>,
 }
 
 impl MapCheck {
@@ -49,30 +59,95 @@ impl MapCheck {
         }
     }
 
-    /// Ends a tick, and returns whether a check is due.
-    fn finish_tick(&self, is_stalled: bool, is_congested: bool) -> bool {
+    /// Ends the tick at `now`, and returns whether a check is due.
+    fn finish_tick(&self, now: Duration, is_stalled: bool, is_queued: bool) -> bool {
+        let mut overdue_times = self.overdue_times.lock();
         if !self.is_requested.swap(false, Ordering::Relaxed) {
-            self.overdue_tick_count.store(0, Ordering::Relaxed);
+            *overdue_times = None;
             return false;
         }
-        let tick_count = self.overdue_tick_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let interval = if is_congested { CONGESTED_CHECK_INTERVAL_TICK_COUNT } else { CHECK_INTERVAL_TICK_COUNT };
-        is_stalled && tick_count.is_power_of_two() || tick_count.is_multiple_of(interval)
+        let (start_time, check_time) = overdue_times.get_or_insert((now, None));
+        let last_time = check_time.unwrap_or(*start_time);
+        let interval = match (is_queued, is_stalled) {
+            (true, _) => QUEUED_CHECK_INTERVAL,
+            (false, true) => CHECK_INTERVAL.min(last_time - *start_time),
+            (false, false) => CHECK_INTERVAL,
+        };
+        let is_due = now >= last_time + interval;
+        if is_due {
+            *check_time = Some(now);
+        }
+        is_due
     }
 }
 
+/// Iterates over `items` from a random index on.
+fn iter_rotated<T>(items: &[T]) -> impl Iterator<Item = &T> {
+    let (first, second) = items.split_at(draw_random_number() as usize % items.len().max(1));
+    second.iter().chain(first)
+}
+
+/// Returns the address of the most responsive of `servers` that does not fail together with the server at `contact`.
+fn choose_backup<'a>(map: &'a PoolMap, contact: &str, servers: &[(ServerId, Option<Duration>)]) -> Option<&'a str> {
+    let domain = &map.find_server(contact)?.1.fault_domain;
+    let is_domain_avoided = !domain.is_empty() && map.servers.iter().any(|entry| entry.fault_domain != *domain);
+    let is_eligible = |entry: &ServerEntry| {
+        let is_independent = entry.address != contact && !(is_domain_avoided && entry.fault_domain == *domain);
+        is_independent && entry.is_reachable() && !entry.state.is_slow()
+    };
+    let entries = iter_rotated(servers).filter_map(|&(server, time)| Some((map.get_server(server)?, time)));
+    entries.filter(|(entry, _)| is_eligible(entry)).min_by_key(|&(_, time)| time).map(|(entry, _)| &*entry.address)
+}
+
 impl Session {
-    /// Asks a random server for its map if a check is due.
-    pub(crate) fn check_map_version(&self) {
-        let is_stalled = self.shared.watchdog.get_stall_duration(Duration::ZERO) >= SUSPICION_TIMEOUT;
-        if !self.shared.watchdog.map_check.finish_tick(is_stalled, self.shared.control_connector.is_host_congested()) {
+    /// Asks a random server for its map if a check is due. `is_queued` says that a server has recently reported progress.
+    pub(crate) fn check_map_version(&self, is_queued: bool) {
+        let watchdog = &self.shared.watchdog;
+        let is_stalled = watchdog.get_stall_duration(Duration::ZERO) >= SUSPICION_TIMEOUT;
+        if !watchdog.map_check.finish_tick(watchdog.get_active_time(), is_stalled, is_queued) {
             return;
         }
         let placement = self.get_placement();
         let map = placement.get_map();
-        let (first, second) = map.servers.split_at(draw_random_number() as usize % map.servers.len().max(1));
-        let Some(entry) = second.iter().chain(first).find(|entry| entry.is_reachable()) else { return };
+        let mut servers = self.shared.data_connections.list_servers(map, None);
+        servers.retain(|(_, unresponsive_time)| *unresponsive_time < Some(SUSPICION_TIMEOUT));
+        let connected = iter_rotated(&servers).filter(|_| is_queued || servers.len() >= SAMPLE_CONNECTION_COUNT);
+        let mut entries = connected.filter_map(|&(server, _)| map.get_server(server)).chain(iter_rotated(&map.servers));
+        let Some(entry) = entries.find(|entry| entry.is_reachable()) else { return };
         self.shared.runtime.spawn(self.clone().fetch_map_from(entry.address.clone(), map.version));
+    }
+
+    /// Keeps a backup poll outstanding while the poller waits. It sends at most one request per tick or new map.
+    pub(crate) async fn run_backup_polls(&self) -> Infallible {
+        let shared = &*self.shared;
+        shared.events.notified().await;
+        loop {
+            let placement = self.get_placement();
+            let (map, contact) = (placement.get_map(), shared.maps.get_polled_contact(BACKUP_DELAY));
+            let address = contact
+                .as_ref()
+                .and_then(|contact| choose_backup(map, contact, &shared.data_connections.list_servers(map, None)));
+            shared.maps.set_backed_contact(contact.clone().filter(|_| address.is_some()));
+            let Some(address) = address else {
+                shared.events.notified().await;
+                continue;
+            };
+            let request = Request::WaitForMap { known_version: map.version, timeout: MAP_WAIT_TIMEOUT_MAX };
+            let mut reply = shared.data_connections.main.send_request(address, &request, Payload::new());
+            let deadline = self.get_active_time() + BACKUP_TIMEOUT;
+            while self.get_active_time() < deadline && shared.maps.get_polled_contact(Duration::ZERO) == contact {
+                let reply = tokio::select! {
+                    biased;
+                    reply = &mut reply => reply,
+                    () = shared.events.notified() => continue,
+                };
+                if async { self.handle_map_reply(None, reply?).await }.await.is_err() {
+                    shared.maps.set_backed_contact(None);
+                }
+                shared.events.notified().await;
+                break;
+            }
+        }
     }
 
     /// Makes the poller fetch `version`, which `server` has named in a refusal, and asks that server if the poller is late.
@@ -116,15 +191,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn checks_back_off_and_are_rare_while_other_requests_succeed() {
-        for (is_stalled, expected_ticks) in [(true, vec![1, 2, 4, 8, 16, 32, 48]), (false, vec![16, 32, 48])] {
-            let map_check = MapCheck::default();
-            let check_ticks = (1..50).filter(|_| {
+    fn checks_back_off_and_are_rare_while_other_requests_succeed_or_advance() {
+        for (is_stalled, is_queued, expected_ticks) in [
+            (true, false, vec![0, 1, 2, 4, 8, 16, 31, 46, 61]),
+            (false, false, vec![15, 30, 45, 60]),
+            (true, true, vec![60]),
+        ] {
+            let (map_check, get_time) = (MapCheck::default(), |tick: u32| tick * Duration::from_millis(200));
+            let check_ticks = (0..70).filter(|&tick| {
                 map_check.record_wait(OVERDUE_DURATION);
-                map_check.finish_tick(is_stalled, false)
+                map_check.finish_tick(get_time(tick), is_stalled, is_queued)
             });
             assert_eq!(Vec::from_iter(check_ticks), expected_ticks);
-            assert!(!map_check.finish_tick(is_stalled, false));
+            assert!(!map_check.finish_tick(get_time(1000), is_stalled, is_queued));
         }
     }
 }

@@ -1,29 +1,42 @@
 //! The session's only periodic timer.
 //!
 //! Requests have no timers of their own. While any operation is active, the watchdog ticks, looks for silent
-//! connections, and wakes the operations that wait for replies. Timeouts are measured in *active time*, which advances
-//! only on ticks. A process that was suspended for minutes therefore resumes with its timeouts intact.
+//! connections, and wakes the operations that wait for replies. The ticks become rare while no new request starts, because
+//! replies and maps wake their operations themselves. See `journal/waiting-ranks.md`.
+//!
+//! Timeouts are measured in *active time*, which stops soon after a missed tick. A process that was suspended for minutes
+//! therefore resumes with its timeouts intact.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use epochstore_protocol::ServerId;
 use epochstore_protocol::timeouts::{PROGRESS_INTERVAL_MAX, REPORT_TIMEOUT};
-use epochstore_protocol::{MapVersion, ServerEntry, ServerId};
-use parking_lot::RwLock;
-use tokio::time::{Instant, sleep, sleep_until};
+use epochstore_transport::KernelTimer;
+use futures::FutureExt;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 use crate::Session;
 use crate::map_check::MapCheck;
 use crate::session::Shared;
 use crate::timeout::{QUEUE_WAIT_MIN, compute_added_queue_time};
 
-const TICK_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval of the ticks is half of the time since the last request, within these bounds.
+const TICK_INTERVAL_MIN: Duration = Duration::from_millis(200);
+const TICK_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// A short timeout lowers the upper bound, so that it lasts this many ticks.
+const TIMEOUT_TICK_COUNT_MIN: u32 = 16;
 /// A session that was idle may have an old map that lists failed servers. It fetches the map if a request is unanswered
 /// for half of this time, this long after its activity began.
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(50);
-/// A late tick advances active time by at most this.
-const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
+/// Active time stops once a tick is this late.
+const TICK_DELAY_MAX: Duration = Duration::from_millis(300);
+/// The time of the last progress is this exact, which keeps its cache line shared between threads.
+const PROGRESS_RESOLUTION_MILLISECONDS: u64 = 16;
 /// A server that has been silent for this long is lagging: stripes that wait only for it leave the in-flight budget.
 /// It need not have failed. A leader that holds a commit for a paused backup is silent too.
 pub(crate) const LAG_TIMEOUT: Duration = Duration::from_millis(150);
@@ -43,24 +56,111 @@ pub(crate) struct RequiredHolders {
     deadline: Duration,
 }
 
+/// Active time. Only the tick task changes it.
+struct ActiveClock {
+    origin: Instant,
+    /// The time since `origin` for which the clock has been stopped.
+    stopped_milliseconds: AtomicU64,
+    /// The active time at which it stops next.
+    limit_milliseconds: AtomicU64,
+}
+
+impl Default for ActiveClock {
+    fn default() -> Self {
+        Self { origin: Instant::now(), stopped_milliseconds: 0.into(), limit_milliseconds: 0.into() }
+    }
+}
+
+impl ActiveClock {
+    fn get_milliseconds(&self) -> u64 {
+        // A raised limit implies the stop that preceded it, so the result never decreases.
+        let limit = self.limit_milliseconds.load(Ordering::Acquire);
+        let stopped = self.stopped_milliseconds.load(Ordering::Acquire);
+        (self.origin.elapsed().as_millis() as u64).saturating_sub(stopped).min(limit)
+    }
+
+    /// Lets the clock run for at least `duration` from now.
+    fn extend_limit(&self, duration: Duration) {
+        let (elapsed, limit) =
+            (self.origin.elapsed().as_millis() as u64, self.limit_milliseconds.load(Ordering::Relaxed));
+        let now = elapsed.saturating_sub(self.stopped_milliseconds.load(Ordering::Relaxed)).min(limit);
+        self.stopped_milliseconds.store(elapsed - now, Ordering::Release);
+        self.limit_milliseconds.store(limit.max(now + duration.as_millis() as u64), Ordering::Release);
+    }
+}
+
+#[derive(Default)]
+struct TickSchedule {
+    /// `None` while the tick task does not run.
+    next_time: Option<Instant>,
+    /// The first request after the last tick that had any.
+    request_time: Option<Instant>,
+}
+
 #[derive(Default)]
 pub(crate) struct Watchdog {
-    active_milliseconds: AtomicU64,
+    clock: ActiveClock,
+    schedule: Mutex<TickSchedule>,
+    /// Tells the tick task that `next_time` is earlier.
+    tick_requested: Notify,
+    /// Whether a request has started since the last tick.
+    has_new_request: AtomicBool,
     /// The active time of the last successful reply from a holder or leader.
     progress_milliseconds: AtomicU64,
     /// The active time of the last verdict on a pool service update.
-    pub pool_verdict_time: parking_lot::Mutex<Duration>,
+    pub pool_verdict_time: Mutex<Duration>,
     activity_count: AtomicUsize,
     is_running: AtomicBool,
     lagging_servers: RwLock<LaggingServers>,
     pub map_check: MapCheck,
     queue_milliseconds: AtomicU64,
-    required_holders: parking_lot::Mutex<Vec<Weak<RequiredHolders>>>,
+    required_holders: Mutex<Vec<Weak<RequiredHolders>>>,
 }
 
 impl Watchdog {
     pub fn get_active_time(&self) -> Duration {
-        Duration::from_millis(self.active_milliseconds.load(Ordering::Relaxed))
+        Duration::from_millis(self.clock.get_milliseconds())
+    }
+
+    /// Makes the next tick happen within `delay`. The caller must be active, and repeat the call after each tick.
+    pub fn request_tick(&self, delay: Duration) {
+        let (time, next_time) = (Instant::now() + delay, &mut self.schedule.lock().next_time);
+        if next_time.is_none_or(|next_time| time < next_time) {
+            *next_time = Some(time);
+            self.tick_requested.notify_one();
+        }
+    }
+
+    pub fn get_next_tick_time(&self) -> Instant {
+        self.schedule.lock().next_time.unwrap_or_else(Instant::now)
+    }
+
+    /// Returns to frequent ticks, since the server of a new request may have failed.
+    pub fn record_request(&self) {
+        if !self.has_new_request.load(Ordering::Relaxed) && !self.has_new_request.swap(true, Ordering::Relaxed) {
+            self.schedule.lock().request_time = Some(Instant::now());
+            self.request_tick(TICK_INTERVAL_MIN);
+        }
+    }
+
+    async fn wait_for_tick(&self, timer: &mut KernelTimer) {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.tick_requested.notified() => {}
+                () = timer.sleep_until(self.get_next_tick_time()) => return,
+            }
+        }
+    }
+
+    fn schedule_next_tick(&self, timeout: Duration) {
+        let (now, schedule) = (Instant::now(), &mut *self.schedule.lock());
+        self.has_new_request.store(false, Ordering::Relaxed);
+        let wait_duration = now - *schedule.request_time.get_or_insert(now);
+        let interval_max = TICK_INTERVAL_MAX.min(timeout / TIMEOUT_TICK_COUNT_MIN);
+        let interval = (wait_duration / 2).min(interval_max).max(TICK_INTERVAL_MIN);
+        schedule.next_time = Some(now + interval);
+        self.clock.extend_limit(interval + TICK_DELAY_MAX);
     }
 
     /// See [`crate::timeout`].
@@ -75,9 +175,8 @@ impl Watchdog {
     }
 
     pub fn record_progress(&self) {
-        let now = self.active_milliseconds.load(Ordering::Relaxed);
-        // The test keeps the cache line shared between threads, since the value changes only once per tick.
-        if self.progress_milliseconds.load(Ordering::Relaxed) != now {
+        let now = self.clock.get_milliseconds();
+        if now >= self.progress_milliseconds.load(Ordering::Relaxed) + PROGRESS_RESOLUTION_MILLISECONDS {
             self.progress_milliseconds.store(now, Ordering::Relaxed);
         }
     }
@@ -111,6 +210,7 @@ impl Watchdog {
             return false;
         }
         *self.lagging_servers.write() = LaggingServers::default();
+        *self.schedule.lock() = TickSchedule::default();
         self.is_running.store(false, Ordering::SeqCst);
         // An activity that began before the store did not start a task.
         self.activity_count.load(Ordering::SeqCst) == 0 || self.is_running.swap(true, Ordering::SeqCst)
@@ -148,45 +248,60 @@ impl Session {
     }
 
     async fn run_watchdog(self) {
-        let watchdog = &self.shared.watchdog;
-        let (mut last_tick_time, mut queue_gap) = (Instant::now(), Duration::ZERO);
-        sleep(FIRST_CHECK_DELAY).await;
-        self.check_first_requests();
+        tokio::select! {
+            biased;
+            () = self.run_ticks() => self.end_map_watch(),
+            never = self.run_backup_polls() => match never {},
+        }
+    }
+
+    async fn run_ticks(&self) {
+        let (watchdog, timeout) = (&self.shared.watchdog, self.shared.options.timeout);
+        watchdog.clock.extend_limit(TICK_INTERVAL_MIN + TICK_DELAY_MAX);
+        watchdog.request_tick(TICK_INTERVAL_MIN);
+        let (mut queue_time, mut report_time) = (watchdog.get_active_time(), None);
+        let mut timer = KernelTimer::create_timer();
+        let mut first_check = pin!(sleep(FIRST_CHECK_DELAY).fuse());
         loop {
-            sleep_until(last_tick_time + TICK_INTERVAL).await;
-            let now = Instant::now();
-            let tick_duration = (now - std::mem::replace(&mut last_tick_time, now)).min(TICK_DURATION_MAX);
-            watchdog.active_milliseconds.fetch_add(tick_duration.as_millis() as u64, Ordering::Relaxed);
+            tokio::select! {
+                biased;
+                () = &mut first_check => {
+                    self.check_first_requests();
+                    continue;
+                }
+                () = watchdog.wait_for_tick(&mut timer) => {}
+            }
+            let now = watchdog.get_active_time();
             let answer_delay = self.shared.data_connections.take_longest_answer_delay();
             let is_reported = self.shared.data_connections.take_progress_report()
                 || self.shared.control_connector.is_host_congested();
             let wait_duration = if is_reported { answer_delay.max(PROGRESS_INTERVAL_MAX) } else { answer_delay };
-            queue_gap += tick_duration;
             if wait_duration >= QUEUE_WAIT_MIN {
-                let added_time = compute_added_queue_time(wait_duration, std::mem::take(&mut queue_gap));
+                let added_time = compute_added_queue_time(wait_duration, now - std::mem::replace(&mut queue_time, now));
                 watchdog.queue_milliseconds.fetch_add(added_time.as_millis() as u64, Ordering::Relaxed);
                 watchdog.record_progress();
             }
+            report_time = is_reported.then_some(now).or(report_time);
             if watchdog.try_stop() {
                 return;
             }
+            watchdog.schedule_next_tick(timeout);
             self.check_connections();
-            self.check_map_version();
+            self.check_map_version(report_time.is_some_and(|time| now < time + REPORT_TIMEOUT));
             self.shared.events.notify_waiters();
         }
     }
 
     fn check_first_requests(&self) {
-        let Shared { maps, data_connections, control_connector, watchdog, .. } = &*self.shared;
-        let is_late = |entry: &ServerEntry| {
-            let unresponsive_time = data_connections
-                .get_unresponsive_time(&entry.address)
-                .max(control_connector.get_unresponsive_time(&entry.address));
-            unresponsive_time >= Some(FIRST_CHECK_DELAY / 2)
-        };
-        let is_active = watchdog.activity_count.load(Ordering::SeqCst) > 0;
-        if is_active && !maps.is_following_server() && self.get_placement().get_map().servers.iter().any(is_late) {
-            self.request_map(MapVersion(0));
+        let Shared { data_connections, control_connector, watchdog, .. } = &*self.shared;
+        let time_min = Some(FIRST_CHECK_DELAY / 2);
+        let mut is_late = false;
+        control_connector.visit_connections(|_, unresponsive_time| is_late |= unresponsive_time >= time_min);
+        if watchdog.is_active()
+            && !self.shared.maps.is_following_server()
+            && (is_late || !data_connections.list_servers(self.get_placement().get_map(), time_min).is_empty())
+        {
+            self.watch_map();
         }
     }
 
@@ -195,13 +310,10 @@ impl Session {
         let map = placement.get_map();
         let mut lagging_servers = Vec::new();
         let mut suspects = Vec::new();
-        for (server, entry) in map.iter_servers() {
-            let unresponsive_time =
-                self.shared.data_connections.get_unresponsive_time(&entry.address).unwrap_or_default();
-            if unresponsive_time >= LAG_TIMEOUT {
-                lagging_servers.push(server);
-                self.shared.data_connections.check_silence(&entry.address);
-            }
+        for (server, unresponsive_time) in self.shared.data_connections.list_servers(map, Some(LAG_TIMEOUT)) {
+            let Some((entry, unresponsive_time)) = map.get_server(server).zip(unresponsive_time) else { continue };
+            lagging_servers.push(server);
+            self.shared.data_connections.check_silence(&entry.address);
             if unresponsive_time < SUSPICION_TIMEOUT {
                 continue;
             }
@@ -214,7 +326,7 @@ impl Session {
         }
         // Silence cannot tell a queue from a failure. The servers' probes can, and their verdict is a new map.
         if !lagging_servers.is_empty() && !self.shared.maps.is_following_server() {
-            self.request_map(MapVersion(0));
+            self.watch_map();
         }
         *self.shared.watchdog.lagging_servers.write() = lagging_servers.into();
 
@@ -225,6 +337,48 @@ impl Session {
                     self.report_unreachable(instance, false);
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// Returns the milliseconds until the next tick, and runs it.
+    async fn advance_to_tick(watchdog: &Watchdog) -> u128 {
+        let interval = watchdog.get_next_tick_time() - Instant::now();
+        advance(interval).await;
+        watchdog.schedule_next_tick(TIMEOUT);
+        interval.as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ticks_become_rare_until_the_next_request() {
+        let watchdog = Watchdog::default();
+        for _ in 0..2 {
+            watchdog.record_request();
+            for expected in [200, 200, 200, 300, 450, 675, 1000, 1000] {
+                assert_eq!(advance_to_tick(&watchdog).await, expected);
+            }
+        }
+        watchdog.request_tick(Duration::from_millis(30));
+        assert_eq!([advance_to_tick(&watchdog).await, advance_to_tick(&watchdog).await], [30, 1000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn active_time_advances_between_ticks_and_stops_during_a_suspension() {
+        let watchdog = Watchdog::default();
+        advance(TIMEOUT).await;
+        for (delay, expected) in [(70, 70), (60_000, 570), (70, 640)] {
+            watchdog.record_request();
+            watchdog.schedule_next_tick(TIMEOUT);
+            advance(Duration::from_millis(delay)).await;
+            assert_eq!(watchdog.get_active_time(), Duration::from_millis(expected));
         }
     }
 }

@@ -28,6 +28,7 @@ use tokio::time::{Instant, timeout};
 
 use self::requests::{OutstandingRequests, ReplySender};
 use self::simulated::SIMULATED_NETWORK;
+pub(crate) use self::simulated::is_network_simulated;
 pub use self::simulated::{SimulatedConnection, SimulatedNetwork, set_simulated_network};
 use self::tunnel::TunnelRoutes;
 use crate::buffer_pool::BufferPool;
@@ -123,9 +124,22 @@ struct Connection {
 
 struct RequestTable {
     outstanding: OutstandingRequests,
-    /// The later of the last received byte and the time at which `outstanding` became non-empty.
+    /// The later of the last received byte and the time at which an answer became due.
     wait_start_time: Instant,
+    receive_time: Option<Instant>,
     failure: Option<Failure>,
+}
+
+impl RequestTable {
+    /// Notes that bytes have arrived. Returns whether they are the reply to a held request, which ends no silence.
+    fn record_arrival(&mut self, now: Instant, request_id: Option<u64>) -> bool {
+        self.receive_time = Some(now);
+        let is_held = request_id.is_some_and(|request_id| self.outstanding.is_held(request_id));
+        if !is_held {
+            self.wait_start_time = now;
+        }
+        is_held
+    }
 }
 
 /// Why a connection ended.
@@ -189,12 +203,15 @@ impl Connector {
     /// The future has no timeout, and dropping it cancels a request that is still queued. A connection failure gives
     /// `Error::Disconnected`. A refused handshake gives `Error::PermissionDenied`, unless another server has accepted
     /// the credential before: then that one address is at fault, and the error is `Error::Disconnected` too.
+    ///
+    /// A `Request::WaitForMap` does not affect the unresponsive time, except with [`Self::for_any_server`].
     pub fn send_request(&self, address: &str, request: &Request, payload: Payload) -> ReplyFuture {
         let (sender, receiver) = oneshot::channel();
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
         let connection = self.get_or_open_connection(address);
         let has_payload = !payload.is_empty();
-        connection.queue_request(request_id, request, payload, sender);
+        let is_held = matches!(request, Request::WaitForMap { .. }) && !self.0.dialer.is_any_server_accepted;
+        connection.queue_request(request_id, request, payload, sender, is_held);
         let is_fetch = matches!(
             request,
             Request::Fragment { request, .. } if request.is_read()
@@ -229,6 +246,21 @@ impl Connector {
     /// Returns how long no byte has arrived from `address`, or `None` if no request to it is outstanding.
     pub fn get_unresponsive_time(&self, address: &str) -> Option<Duration> {
         self.0.connections.read().get(address)?.get_unresponsive_time()
+    }
+
+    /// Returns the time since the last byte from `address` on its present connection, or `None` before the first.
+    pub fn get_receive_age(&self, address: &str) -> Option<Duration> {
+        self.0.connections.read().get(address)?.requests.lock().receive_time.map(|time| time.elapsed())
+    }
+
+    /// Calls `visit` with the address and the unresponsive time of each connection that has not failed, in any order.
+    /// `visit` must not use this connector.
+    pub fn visit_connections(&self, mut visit: impl FnMut(&str, Option<Duration>)) {
+        for connection in self.0.connections.read().values() {
+            if !connection.is_closed.load(Ordering::Acquire) {
+                visit(&connection.address, connection.get_unresponsive_time());
+            }
+        }
     }
 
     /// Returns whether the start of a frame has arrived from `address`, but not its end.
@@ -306,13 +338,14 @@ impl Drop for ConnectionTable {
 impl Connection {
     fn get_unresponsive_time(&self) -> Option<Duration> {
         let requests = self.requests.lock();
-        (requests.outstanding.count_requests() > 0).then(|| requests.wait_start_time.elapsed())
+        requests.outstanding.is_answer_due().then(|| requests.wait_start_time.elapsed())
     }
 
     fn new(address: &str) -> Self {
         let requests = RequestTable {
             outstanding: OutstandingRequests::default(),
             wait_start_time: Instant::now(),
+            receive_time: None,
             failure: None,
         };
         Self {
@@ -326,11 +359,18 @@ impl Connection {
         }
     }
 
-    fn queue_request(&self, request_id: u64, request: &Request, mut payload: Payload, sender: ReplySender) {
+    fn queue_request(
+        &self,
+        request_id: u64,
+        request: &Request,
+        mut payload: Payload,
+        sender: ReplySender,
+        is_held: bool,
+    ) {
         let payload_bytes = payload.iter().map(Bytes::len).sum();
         // The simulator's connections carry whole requests. Concurrent callers may together exceed the standing window.
         let is_announced = (1..=PAYLOAD_BYTES_MAX).contains(&payload_bytes)
-            && SIMULATED_NETWORK.get().is_none()
+            && !is_network_simulated()
             && self.requests.lock().outstanding.is_grant_needed(payload_bytes);
         let frame = if is_announced {
             EncodedFrame::new(FrameKind::Announcement, request_id, &(payload_bytes, request), Payload::new())
@@ -342,11 +382,13 @@ impl Connection {
             Ok(frame) => frame,
             Err(error) => return drop(sender.send(Err(error))),
         };
-        if requests.outstanding.count_requests() == 0 {
+        if !requests.outstanding.is_answer_due() {
             requests.wait_start_time = Instant::now();
         }
         if is_announced {
             requests.outstanding.add_announcement(request_id, sender, payload);
+        } else if is_held {
+            requests.outstanding.add_held_request(request_id, sender);
         } else {
             requests.outstanding.add_request(request_id, sender, payload_bytes);
         }
@@ -509,13 +551,17 @@ impl ConnectionTask {
         let mut partial_frame_time = None;
         loop {
             let (mut next_frame, now) = (reader.take_frame()?, Instant::now());
-            self.connection.requests.lock().wait_start_time = now;
+            let request_id = next_frame.as_ref().map(|frame| frame.request_id);
+            let mut is_silence_kept = self.connection.requests.lock().record_arrival(now, request_id);
             partial_frame_time = partial_frame_time.or(Some(now)).filter(|_| next_frame.is_none());
             self.record_answer(partial_frame_time);
             while let Some(frame) = next_frame {
                 unacknowledged_bytes += frame.payload_bytes;
                 self.complete_request(frame, stream)?;
                 next_frame = reader.take_frame()?;
+                if let Some(frame) = next_frame.as_ref().filter(|_| is_silence_kept) {
+                    is_silence_kept = self.connection.requests.lock().record_arrival(now, Some(frame.request_id));
+                }
             }
             self.connection.has_partial_frame.store(reader.has_unreturned_bytes(), Ordering::Relaxed);
             // The server counts a paced reply against its link until it is acknowledged.

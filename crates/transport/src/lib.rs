@@ -30,6 +30,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod timer;
 mod unread_payload;
 
 pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_response};
@@ -49,4 +50,5 @@ pub use responder::{ReplyObserver, Responder};
 pub use server::{Service, serve};
 pub use socket::{LARGE_PACKET_BYTES, bind_datagram_socket, bind_listener, configure_stream, is_send_buffer_congested};
 pub use thread::{create_thread_builder, get_thread_stack_bytes};
+pub use timer::KernelTimer;
 pub use unread_payload::UnreadPayload;

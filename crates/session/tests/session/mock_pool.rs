@@ -132,7 +132,7 @@ impl PoolState {
                     responder.send(Err(Error::GroupNotReady { group, reason: "it has no index".into() }));
                 }));
             }
-            Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
+            Request::GetMap { known_version, .. } | Request::WaitForMap { known_version, .. } => {
                 self.map_request_count += 1;
                 Ok(Response::Map {
                     host_addresses: Vec::new(),
@@ -307,12 +307,10 @@ impl Service for MockServer {
         {
             std::future::pending::<()>().await;
         }
-        if let Request::WaitForMap { known_version } = request {
+        if let Request::WaitForMap { known_version, timeout } = request {
             let (server, state, start_time) = (self.server, self.state.clone(), tokio::time::Instant::now());
             tokio::spawn(async move {
-                while state.lock().placement.get_map().version <= known_version
-                    && start_time.elapsed() < MAP_WAIT_TIMEOUT
-                {
+                while state.lock().placement.get_map().version <= known_version && start_time.elapsed() < timeout {
                     tokio::time::sleep(Duration::from_millis(2)).await;
                 }
                 state.lock().handle_request(server, request, &[], responder);

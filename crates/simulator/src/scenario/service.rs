@@ -56,8 +56,8 @@ pub(super) async fn handle_request(
             catch_up(world, server, minimum_version)?;
             build_map_response(world, server, known_version)
         }
-        Request::WaitForMap { known_version } => {
-            let deadline = world.get_time() + MAP_WAIT_TIMEOUT;
+        Request::WaitForMap { known_version, timeout } => {
+            let deadline = world.get_time() + timeout;
             while catch_up(world, server, MapVersion(0))? <= known_version && world.get_time() < deadline {
                 world.sleep_for(MAP_WAIT_TIMEOUT / 20).await;
                 world.wait_for_instance(instance).await?;

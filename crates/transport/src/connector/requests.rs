@@ -18,6 +18,7 @@ pub(super) struct OutstandingRequests {
     /// The payloads that wait for their grant.
     announced_payloads: HashMap<u64, Payload>,
     announcement_count: usize,
+    held_count: usize,
     unscheduled_bytes: usize,
     /// The bytes and the expiry from the last grant.
     standing_window: Option<(usize, Instant)>,
@@ -29,6 +30,8 @@ enum PayloadState {
     Announced {
         is_renewed: bool,
     },
+    /// The server holds the request on purpose, so it is neither silence nor a wait in a queue.
+    Held,
 }
 
 impl OutstandingRequests {
@@ -36,12 +39,21 @@ impl OutstandingRequests {
         self.requests.len()
     }
 
+    /// Returns whether a request is outstanding that the server should answer as soon as it can.
+    pub fn is_answer_due(&self) -> bool {
+        self.requests.len() > self.held_count
+    }
+
+    pub fn is_held(&self, request_id: u64) -> bool {
+        self.held_count > 0 && matches!(self.requests.get(&request_id), Some((_, PayloadState::Held, _)))
+    }
+
     pub fn find_first_send_time(&self) -> Option<Instant> {
-        self.requests.values().map(|&(_, _, send_time)| send_time).min()
+        self.requests.keys().filter_map(|&request_id| self.get_send_time(request_id)).min()
     }
 
     pub fn get_send_time(&self, request_id: u64) -> Option<Instant> {
-        self.requests.get(&request_id).map(|&(_, _, send_time)| send_time)
+        self.requests.get(&request_id).filter(|_| !self.is_held(request_id)).map(|&(_, _, send_time)| send_time)
     }
 
     /// Returns whether a payload has been queued for the socket, and is unanswered.
@@ -62,6 +74,11 @@ impl OutstandingRequests {
     pub fn add_request(&mut self, request_id: u64, sender: ReplySender, payload_bytes: usize) {
         self.unscheduled_bytes += payload_bytes;
         self.requests.insert(request_id, (sender, PayloadState::Unscheduled(payload_bytes), Instant::now()));
+    }
+
+    pub fn add_held_request(&mut self, request_id: u64, sender: ReplySender) {
+        self.held_count += 1;
+        self.requests.insert(request_id, (sender, PayloadState::Held, Instant::now()));
     }
 
     pub fn add_announcement(&mut self, request_id: u64, sender: ReplySender, payload: Payload) {
@@ -97,6 +114,7 @@ impl OutstandingRequests {
                 self.announcement_count -= 1;
                 self.announced_payloads.remove(&request_id);
             }
+            PayloadState::Held => self.held_count -= 1,
         }
         Some(sender)
     }

@@ -17,7 +17,7 @@ const SILENCE_DURATION: Duration = Duration::from_secs(3);
 
 impl Connector {
     /// Examines the connection to `address` if it has long been silent. Connections have no timers, so that an idle
-    /// process has no wakeups: call this several times a second while requests wait.
+    /// process has no wakeups: call this at least once a second while requests wait.
     pub fn check_silence(&self, address: &str) {
         if !is_backoff_bounded()
             && self.get_unresponsive_time(address) >= Some(SILENCE_DURATION)

@@ -30,6 +30,10 @@ pub fn set_simulated_network(network: Option<SimulatedNetwork>) {
     SIMULATED_NETWORK.set(network);
 }
 
+pub(crate) fn is_network_simulated() -> bool {
+    SIMULATED_NETWORK.get().is_some()
+}
+
 impl SimulatedConnection {
     pub(super) async fn exchange_frames(mut self, connection: &Connection) -> Result<()> {
         loop {
@@ -38,7 +42,7 @@ impl SimulatedConnection {
                 reply = self.replies.recv() => {
                     let (request_id, reply) = reply.ok_or_else(|| Error::Io("the simulation has ended".into()))??;
                     let mut requests = connection.requests.lock();
-                    requests.wait_start_time = tokio::time::Instant::now();
+                    requests.record_arrival(tokio::time::Instant::now(), Some(request_id));
                     if let Some(sender) = requests.outstanding.remove_request(request_id) {
                         // The receiver is gone if the request was cancelled.
                         let _ = sender.send(reply);

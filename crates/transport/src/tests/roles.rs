@@ -91,7 +91,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Server, PoolRequest::SwapConfigurations(vec![])),
     ];
     let mut requests = vec![
-        (OtherContainer, Request::WaitForMap { known_version: MapVersion(0) }),
+        (OtherContainer, Request::WaitForMap { known_version: MapVersion(0), timeout: std::time::Duration::ZERO }),
         (OtherContainer, Request::GetMap { known_version: MapVersion(0), minimum_version: MapVersion(0) }),
         (OtherContainer, group(GroupRequest::GetLastEpoch)),
         (OtherContainer, group(GroupRequest::Close(epoch))),
