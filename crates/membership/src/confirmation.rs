@@ -52,6 +52,7 @@ enum Phase {
 /// Tests one suspect. If it is silent, the other servers of its failure unit are tested too, so that a silent rack costs
 /// one confirmation and one map version.
 pub struct Confirmation {
+    own_server: ServerId,
     suspect: ServerId,
     units: Arc<FailureUnits>,
     /// Each has a probe after the suspect's.
@@ -85,6 +86,7 @@ impl Confirmation {
             .partition(|server| server.0.abs_diff(suspect.0) <= NEIGHBOUR_DISTANCE_MAX);
         witnesses.splice(..0, distant.into_iter().choose_multiple(rng, RANDOM_WITNESS_COUNT));
         Self {
+            own_server,
             suspect,
             siblings: if failure_kind == FailureKind::Silent { units.list_siblings(map, suspect) } else { Vec::new() },
             units,
@@ -111,7 +113,12 @@ impl Confirmation {
         self.timer.end_wait(context);
         let elapsed = self.timer.elapsed;
         if self.phase != Phase::Confirmed && context.get_acknowledgment_count(SUSPECT_PROBE_INDEX) > 0 {
-            context.delays.record_answer(context.now, self.suspect, self.reported_unresponsive_time + elapsed);
+            context.delays.record_answer(
+                context.now,
+                self.own_server,
+                self.suspect,
+                self.reported_unresponsive_time + elapsed,
+            );
             return ProbeStep::Done(Vec::new());
         }
         if evidence.is_refused {

@@ -27,8 +27,16 @@ const HALF_LIFE: Duration = Duration::from_secs(4);
 const SAMPLE_COUNT_MAX: usize = 3;
 const CONGESTED_DELAY_MIN: Duration = Duration::from_millis(800);
 
-/// The latest failure units, each with its answer delay in milliseconds.
-pub type DelaySamples = Vec<(ServerId, u16)>;
+/// The latest failure units, each with the unit that has measured it and its answer delay in milliseconds.
+pub type DelaySamples = Vec<(ServerId, ServerId, u16)>;
+
+#[derive(Clone, Copy)]
+struct AnswerDelay {
+    unit: ServerId,
+    /// The cause of the delay may be in this unit instead.
+    observer_unit: ServerId,
+    peak: DecayingDelay,
+}
 
 #[derive(Clone, Copy)]
 struct DecayingDelay {
@@ -58,7 +66,7 @@ pub struct DelayTable {
     /// The peak of how late all peers have answered this server at once, which shows the delay of its own link.
     own_delay: Option<DecayingDelay>,
     /// The highest peaks of distinct failure units, in descending order.
-    answer_delays: Vec<(ServerId, DecayingDelay)>,
+    answer_delays: Vec<AnswerDelay>,
     units: Arc<FailureUnits>,
 }
 
@@ -75,28 +83,34 @@ impl DelayTable {
         self.units.clone()
     }
 
-    /// Records the time from the first ping to `server` until its first answer, which includes lost pings.
-    pub fn record_answer_delay(&mut self, now: Duration, server: ServerId, delay: Duration) {
-        if !is_significant(delay) {
+    /// Records the time from the first ping of `observer` to `server` until its first answer, which includes lost pings.
+    pub fn record_answer_delay(&mut self, now: Duration, observer: ServerId, server: ServerId, delay: Duration) {
+        let (peaks, delay) = (&mut self.answer_delays, delay.min(ANSWER_DELAY_MAX));
+        let [unit, observer_unit] = [server, observer].map(|server| self.units.get_unit(server));
+        if !is_significant(delay) || peaks.iter().any(|it| it.unit == unit && it.peak.get_value(now) >= delay) {
             return;
         }
-        let peaks = &mut self.answer_delays;
-        let server = self.units.get_unit(server);
-        let previous = peaks.extract_if(.., |(id, _)| *id == server).next().map(|(_, peak)| peak.get_value(now));
-        let initial_value = delay.min(ANSWER_DELAY_MAX).max(previous.unwrap_or_default());
-        let index = peaks.partition_point(|(_, peak)| peak.get_value(now) >= initial_value);
-        peaks.insert(index, (server, DecayingDelay { initial_value, start_time: now }));
+        peaks.retain(|sample| sample.unit != unit);
+        let index = peaks.partition_point(|sample| sample.peak.get_value(now) >= delay);
+        let peak = DecayingDelay { initial_value: delay, start_time: now };
+        peaks.insert(index, AnswerDelay { unit, observer_unit, peak });
         peaks.truncate(SAMPLE_COUNT_MAX);
     }
 
     /// Like [`Self::record_answer_delay`], for this server's own measurement. The log shows how close a healthy server came
     /// to its timeout.
-    pub(crate) fn record_answer(&mut self, now: Duration, server: ServerId, unresponsive_time: Duration) {
+    pub(crate) fn record_answer(
+        &mut self,
+        now: Duration,
+        own_server: ServerId,
+        server: ServerId,
+        unresponsive_time: Duration,
+    ) {
         let timeout = self.get_response_timeout(now, Some(server));
         if unresponsive_time >= timeout * 2 / 3 {
             tracing::info!(%server, ?unresponsive_time, ?timeout, "a server answered pings late");
         }
-        self.record_answer_delay(now, server, unresponsive_time);
+        self.record_answer_delay(now, own_server, server, unresponsive_time);
     }
 
     /// Records a delay that the relays had too. It extends all timeouts of this server, which would otherwise accuse its peers.
@@ -107,14 +121,14 @@ impl DelayTable {
     /// Returns the samples that a datagram carries.
     pub fn list_samples(&mut self, now: Duration) -> DelaySamples {
         let peaks = &mut self.answer_delays;
-        peaks.retain(|(_, peak)| is_significant(peak.get_value(now)));
-        peaks.iter().map(|&(server, peak)| (server, peak.get_value(now).as_millis() as u16)).collect()
+        peaks.retain(|sample| is_significant(sample.peak.get_value(now)));
+        peaks.iter().map(|it| (it.unit, it.observer_unit, it.peak.get_value(now).as_millis() as u16)).collect()
     }
 
     /// Samples decay on every server, so passing them around never renews them.
     pub fn merge_samples(&mut self, now: Duration, samples: DelaySamples) {
-        for (server, milliseconds) in samples {
-            self.record_answer_delay(now, server, Duration::from_millis(milliseconds.into()));
+        for (server, observer, milliseconds) in samples {
+            self.record_answer_delay(now, observer, server, Duration::from_millis(milliseconds.into()));
         }
     }
 
@@ -126,8 +140,8 @@ impl DelayTable {
     /// Returns for how long `server` may be silent. `None` stands for the server with the longest timeout.
     pub fn get_response_timeout(&self, now: Duration, server: Option<ServerId>) -> Duration {
         let peaks = &self.answer_delays;
-        let unit_peak = peaks.iter().find(|(id, _)| server.is_none_or(|server| self.units.get_unit(server) == *id));
-        self.compute_timeout(now, unit_peak.map(|(_, peak)| *peak))
+        let unit_peak = peaks.iter().find(|it| server.is_none_or(|server| self.units.get_unit(server) == it.unit));
+        self.compute_timeout(now, unit_peak.map(|sample| sample.peak))
     }
 
     /// Returns the timeout of a server that is no later than the others.
@@ -136,16 +150,20 @@ impl DelayTable {
     }
 
     fn compute_timeout(&self, now: Duration, unit_peak: Option<DecayingDelay>) -> Duration {
-        let answer_peak = unit_peak.or(self.answer_delays.get(SAMPLE_COUNT_MAX - 1).map(|(_, peak)| *peak));
+        let answer_peak = unit_peak.or(self.answer_delays.get(SAMPLE_COUNT_MAX - 1).map(|sample| sample.peak));
         let answer_delay = get_peak(answer_peak, now).max(get_peak(self.own_delay, now));
         let timeout = RESPONSE_TIMEOUT_MIN + get_peak(self.scheduling_delay, now) * SCHEDULING_DELAY_FACTOR;
         timeout.max(answer_delay * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)
     }
 
-    /// Returns whether several failure units answer very late. This server's own scheduling delay says nothing about that.
+    /// Returns whether several failure units answer very late, and no single unit's fault explains that. This server's own
+    /// scheduling delay says nothing about it.
     pub fn is_pool_congested(&self, now: Duration) -> bool {
         let peaks = &self.answer_delays;
-        peaks.get(SAMPLE_COUNT_MAX - 1).is_some_and(|(_, peak)| peak.get_value(now) > CONGESTED_DELAY_MIN)
+        let is_common = |unit| peaks.iter().all(|sample| sample.unit == unit || sample.observer_unit == unit);
+        peaks.get(SAMPLE_COUNT_MAX - 1).is_some_and(|last| {
+            last.peak.get_value(now) > CONGESTED_DELAY_MIN && !is_common(last.unit) && !is_common(last.observer_unit)
+        })
     }
 
     /// Returns the interval between the pings of an investigation of `server`.
@@ -176,10 +194,10 @@ mod tests {
         let get_timeouts =
             |delays: &DelayTable| [0, 1, 9].map(|server| delays.get_response_timeout(now, Some(ServerId(server))));
         for (server, delay) in [(0, SECOND), (1, SECOND * 60), (0, SECOND / 2)] {
-            delays.record_answer_delay(now, ServerId(server), delay);
+            delays.record_answer_delay(now, ServerId(server), ServerId(server), delay);
         }
         assert_eq!(get_timeouts(&delays), [SECOND * 3, RESPONSE_TIMEOUT_MAX, RESPONSE_TIMEOUT_MIN]);
-        delays.record_answer_delay(now, ServerId(2), SECOND / 2);
+        delays.record_answer_delay(now, ServerId(2), ServerId(2), SECOND / 2);
         assert_eq!(get_timeouts(&delays), [SECOND * 3, RESPONSE_TIMEOUT_MAX, SECOND * 3 / 2]);
     }
 
@@ -188,16 +206,28 @@ mod tests {
         let (mut delays, now) = (DelayTable::default(), Duration::ZERO);
         delays.record_scheduling_delay(now, SECOND);
         for (server, expected) in [(0, false), (1, false), (2, true)] {
-            delays.record_answer_delay(now, ServerId(server), SECOND);
+            delays.record_answer_delay(now, ServerId(server), ServerId(server), SECOND);
             assert_eq!(delays.is_pool_congested(now), expected, "server={server}");
         }
         assert!(!delays.is_pool_congested(now + HALF_LIFE));
     }
 
     #[test]
+    fn delays_of_one_unit_to_many_others_are_no_congestion() {
+        let ([mut first, mut second], now) = (<[DelayTable; 2]>::default(), Duration::ZERO);
+        for (observer, server) in [(9, 0), (9, 1), (2, 9)] {
+            first.record_answer_delay(now, ServerId(observer), ServerId(server), SECOND);
+        }
+        second.merge_samples(now, first.list_samples(now));
+        assert!(!second.is_pool_congested(now));
+        second.record_answer_delay(now, ServerId(3), ServerId(4), SECOND * 2);
+        assert!(second.is_pool_congested(now));
+    }
+
+    #[test]
     fn samples_spread_between_servers_and_still_expire() {
         let ([mut first, mut second], start_time) = (<[DelayTable; 2]>::default(), Duration::ZERO);
-        first.record_answer_delay(start_time, ServerId(7), SECOND);
+        first.record_answer_delay(start_time, ServerId(6), ServerId(7), SECOND);
         second.merge_samples(start_time, first.list_samples(start_time));
         assert_eq!(second.get_response_timeout(start_time, Some(ServerId(7))), SECOND * 3);
         for now in (0..12).map(|seconds| start_time + SECOND * seconds) {
@@ -211,7 +241,9 @@ mod tests {
     fn late_servers_of_one_fault_domain_raise_only_its_timeouts() {
         let (mut delays, now) = (DelayTable::default(), Duration::ZERO);
         delays.get_units(&crate::failure_units::tests::build_map(40, 10));
-        [0, 10, 20].into_iter().for_each(|server| delays.record_answer_delay(now, ServerId(server), SECOND));
+        [0, 10, 20]
+            .into_iter()
+            .for_each(|server| delays.record_answer_delay(now, ServerId(server), ServerId(server), SECOND));
         let timeouts = [30, 1].map(|server| delays.get_response_timeout(now, Some(ServerId(server))));
         assert_eq!(timeouts, [SECOND * 3, RESPONSE_TIMEOUT_MIN]);
         assert!(!delays.is_pool_congested(now));

@@ -123,7 +123,7 @@ impl Investigation {
     }
 
     fn record_delay(&self, now: Duration, delays: &mut DelayTable, delay: Duration) {
-        delays.record_answer(now, self.late_server, delay);
+        delays.record_answer(now, self.own_server, self.late_server, delay);
         if self.late_server == self.own_server {
             delays.record_own_delay(now, delay);
         }

@@ -182,7 +182,9 @@ mod tests {
         for (late_servers, expected) in [(&[][..], false), (&[1, 2], false), (&[0], true), (&[1, 2, 3], true)] {
             let delays = Delays::default();
             for &server in late_servers {
-                delays.update_table(|now, table| table.record_answer_delay(now, ServerId(server), ANSWER_DELAY_MAX));
+                delays.update_table(|now, table| {
+                    table.record_answer_delay(now, ServerId(9), ServerId(server), ANSWER_DELAY_MAX)
+                });
             }
             let send_request = async || {
                 sleep(RESPONSE_TIMEOUT_MIN * 20).await;

@@ -31,7 +31,14 @@ impl Leader {
     ) {
         // A change stops groups until they have reached the pool service and their clients have the new map. Under
         // congestion, that can take longer than a client's timeout.
-        if node.detector.delays.is_pool_congested() || cause.is_none() && self.is_still_late(node, server).await {
+        let delays = &node.detector.delays;
+        let is_admitted = |map: Arc<PoolMap>| {
+            let unit = delays.get_units(&map).get_unit(server);
+            cause.is_some() && self.suspects.lock().admit_congested_verdict(delays.get_time(), unit)
+        };
+        if delays.is_pool_congested() && !self.get_map().is_ok_and(is_admitted)
+            || cause.is_none() && self.is_still_late(node, server).await
+        {
             return;
         }
         let Ok(_exclusive) = self.speed_lock.try_lock() else { return };
