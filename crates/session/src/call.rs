@@ -10,7 +10,7 @@ use epochstore_protocol::{
     CheckpointChange, Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest,
     Request, Response, Result, ServerId, ServerInstance, StripeScope, Ticket, UpdateAttempt, draw_random_id,
 };
-use epochstore_transport::{Payload, Reply, ReplyFuture};
+use epochstore_transport::{Payload, PayloadOffer, Reply, ReplyFuture};
 use tokio::time::Instant;
 
 use crate::Session;
@@ -48,6 +48,18 @@ impl Call {
         request: &Request,
         payload: Payload,
     ) -> Result<Self> {
+        Self::start_with_offer(session, placement, server, request, payload, None)
+    }
+
+    /// See [`epochstore_transport::Connector::send_offer`].
+    pub fn start_with_offer(
+        session: &Session,
+        placement: &Placement,
+        server: ServerId,
+        request: &Request,
+        payload: Payload,
+        offer: Option<PayloadOffer>,
+    ) -> Result<Self> {
         let map = placement.get_map();
         let Some(entry) = map.get_server(server) else {
             session.request_map(MapVersion(0));
@@ -61,7 +73,7 @@ impl Call {
             start_queue_time: session.shared.watchdog.get_queue_time(),
             is_transfer: matches!(request, Request::Fragment { .. }),
             is_reconnect_allowed: matches!(request, Request::Fragment { .. } | Request::Group { .. }),
-            reply: connector.send_request(&entry.address, request, payload),
+            reply: connector.send_offer(&entry.address, request, payload, offer),
         })
     }
 

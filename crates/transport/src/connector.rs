@@ -3,6 +3,7 @@
 //! Queueing a request never waits. Each connection dials, authenticates, sends and receives in its own task, so a host
 //! that never answers delays only the requests that are addressed to it.
 
+mod offer;
 mod requests;
 mod silence;
 mod simulated;
@@ -26,6 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
+pub use self::offer::{PayloadOffer, PayloadTimes};
 use self::requests::{OutstandingRequests, ReplySender};
 use self::simulated::SIMULATED_NETWORK;
 pub(crate) use self::simulated::is_network_simulated;
@@ -35,7 +37,7 @@ use crate::buffer_pool::BufferPool;
 use crate::credential::Credential;
 use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
 use crate::dial::{PacketSize, connect_address};
-use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
+use crate::frame::{EncodedFrame, Frame, FrameKind, GrantMessage, Payload};
 use crate::handshake::{Destination, HANDSHAKE_TIMEOUT, authenticate_server, exchange_echo};
 use crate::link::{CONGESTION_REPORT_LIFETIME, GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
 use crate::outbox::Outbox;
@@ -206,18 +208,30 @@ impl Connector {
     ///
     /// A `Request::WaitForMap` does not affect the unresponsive time, except with [`Self::for_any_server`].
     pub fn send_request(&self, address: &str, request: &Request, payload: Payload) -> ReplyFuture {
+        self.send_offer(address, request, payload, None)
+    }
+
+    /// Like [`Self::send_request`]. If another request of this connector with the same `offer` may send its payload first,
+    /// this one sends none, and any answer to it becomes `Error::Aborted`.
+    pub fn send_offer(
+        &self,
+        address: &str,
+        request: &Request,
+        payload: Payload,
+        offer: Option<PayloadOffer>,
+    ) -> ReplyFuture {
         let (sender, receiver) = oneshot::channel();
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
         let connection = self.get_or_open_connection(address);
         let has_payload = !payload.is_empty();
         let is_held = matches!(request, Request::WaitForMap { .. }) && !self.0.dialer.is_any_server_accepted;
-        connection.queue_request(request_id, request, payload, sender, is_held);
+        connection.queue_request(request_id, request, payload, sender, is_held, offer.as_ref());
         let is_fetch = matches!(
             request,
             Request::Fragment { request, .. } if request.is_read()
         );
         let _connector = self.clone();
-        ReplyFuture { receiver, request_id, connection, has_payload, is_fetch, is_complete: false, _connector }
+        ReplyFuture { receiver, request_id, connection, offer, has_payload, is_fetch, is_complete: false, _connector }
     }
 
     /// Queues a request that gets no reply. Notifications arrive in order, but are lost if the queue is full or the
@@ -366,12 +380,14 @@ impl Connection {
         mut payload: Payload,
         sender: ReplySender,
         is_held: bool,
+        offer: Option<&PayloadOffer>,
     ) {
         let payload_bytes = payload.iter().map(Bytes::len).sum();
         // The simulator's connections carry whole requests. Concurrent callers may together exceed the standing window.
         let is_announced = (1..=PAYLOAD_BYTES_MAX).contains(&payload_bytes)
             && !is_network_simulated()
             && self.requests.lock().outstanding.is_grant_needed(payload_bytes);
+        let is_announced = is_announced || offer.is_some_and(|offer| !offer.try_claim(request_id, Duration::ZERO));
         let frame = if is_announced {
             EncodedFrame::new(FrameKind::Announcement, request_id, &(payload_bytes, request), Payload::new())
         } else {
@@ -392,6 +408,9 @@ impl Connection {
         } else {
             requests.outstanding.add_request(request_id, sender, payload_bytes);
         }
+        if let Some(offer) = offer {
+            requests.outstanding.set_offer(request_id, offer.clone());
+        }
         drop(requests);
         self.outbox.push_frame(frame, ());
     }
@@ -407,15 +426,22 @@ impl Connection {
         Ok(())
     }
 
-    fn handle_grant(&self, request_id: u64, standing_window_bytes: usize, stream: &TcpStream) -> Result<()> {
+    fn handle_grant(&self, request_id: u64, grant: GrantMessage, stream: &TcpStream) -> Result<()> {
         // The lock is held until the frame is queued, so that a cancellation finds the payload in one of the two.
         let mut requests = self.requests.lock();
-        requests.outstanding.set_standing_window(standing_window_bytes);
+        requests.outstanding.set_standing_window(grant.standing_window_bytes);
         let is_expired = || measure_receive_age(stream) > GRANT_AGE_MAX;
         if requests.outstanding.try_renew_grant(request_id, is_expired) {
             self.outbox.push_frame(EncodedFrame::new(FrameKind::Renewal, request_id, &(), Payload::new())?, ());
         } else if let Some(payload) = requests.outstanding.take_announced_payload(request_id) {
-            self.outbox.push_frame(EncodedFrame::new(FrameKind::Payload, request_id, &(), payload)?, ());
+            let queue_duration = Duration::from_millis(grant.queue_milliseconds.into());
+            let frame = match requests.outstanding.get_offer(request_id) {
+                Some(offer) if !offer.try_claim(request_id, queue_duration) => {
+                    EncodedFrame::new(FrameKind::Cancellation, request_id, &(), Payload::new())
+                }
+                _ => EncodedFrame::new(FrameKind::Payload, request_id, &(), payload),
+            };
+            self.outbox.push_frame(frame?, ());
         }
         Ok(())
     }
@@ -643,6 +669,7 @@ pub struct ReplyFuture {
     receiver: oneshot::Receiver<Result<Reply>>,
     request_id: u64,
     connection: Arc<Connection>,
+    offer: Option<PayloadOffer>,
     has_payload: bool,
     is_fetch: bool,
     is_complete: bool,
@@ -656,7 +683,14 @@ impl Future for ReplyFuture {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let result = ready!(Pin::new(&mut self.receiver).poll(context));
         self.is_complete = true;
-        Poll::Ready(result.expect("a request's sender is dropped unused only when its future is dropped"))
+        let result = result.expect("a request's sender is dropped unused only when its future is dropped");
+        if let Some(offer) = self.offer.as_ref().filter(|_| result.is_err()) {
+            offer.release_claim(self.request_id);
+            if offer.get_times().is_some() {
+                return Poll::Ready(Err(Error::Aborted));
+            }
+        }
+        Poll::Ready(result)
     }
 }
 
@@ -667,8 +701,9 @@ impl Drop for ReplyFuture {
         }
         let (outbox, request_id) = (&self.connection.outbox, self.request_id);
         let mut requests = self.connection.requests.lock();
+        self.offer.as_ref().inspect(|offer| offer.release_claim(request_id));
         let is_server_waiting = match outbox.cancel_frame(request_id) {
-            Some(FrameKind::Payload) => true,
+            Some(FrameKind::Payload | FrameKind::Cancellation) => true,
             None | Some(FrameKind::Renewal) => {
                 self.is_fetch || requests.outstanding.take_announced_payload(request_id).is_some()
             }

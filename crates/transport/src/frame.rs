@@ -7,7 +7,7 @@ use bytes::Bytes;
 use epochstore_protocol::{
     Error, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Result, WIRE_FORMAT_VERSION, compute_crc32c, encode_into,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -61,7 +61,7 @@ pub(crate) enum FrameKind {
     Progress = 6,
     /// The length of a payload and its `Request`. It is answered by a `Grant`, or by a `Reply` with an error.
     Announcement = 7,
-    /// Asks for an announced payload. The message is the sender's standing window in bytes.
+    /// Asks for an announced payload. The message is a [`GrantMessage`].
     Grant = 8,
     /// No message, but a granted payload. It is answered like a `Request`.
     Payload = 9,
@@ -75,6 +75,15 @@ pub(crate) enum FrameKind {
     Probe = 13,
     /// No message. Like `Progress`, but the queue is that of the link of the client's host, which loses packets.
     Congestion = 14,
+}
+
+/// The message of [`FrameKind::Grant`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct GrantMessage {
+    /// How much the sender may have unanswered without a grant.
+    pub(crate) standing_window_bytes: usize,
+    /// How long the payloads that wait for the server's grants will take at its recent rate.
+    pub(crate) queue_milliseconds: u32,
 }
 
 /// A verified header.

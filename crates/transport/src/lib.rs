@@ -35,7 +35,10 @@ mod unread_payload;
 
 pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_response};
 pub use buffer_pool::limit_free_buffers;
-pub use connector::{Connector, Reply, ReplyFuture, SimulatedConnection, SimulatedNetwork, set_simulated_network};
+pub use connector::{
+    Connector, PayloadOffer, PayloadTimes, Reply, ReplyFuture, SimulatedConnection, SimulatedNetwork,
+    set_simulated_network,
+};
 pub use credential::Credential;
 pub use descriptors::raise_open_file_limit;
 pub use dial::is_connection_refused;

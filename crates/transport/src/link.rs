@@ -6,6 +6,7 @@
 
 mod direction;
 mod disks;
+mod drain_rate;
 mod flow;
 mod headroom;
 mod hierarchy;

@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::Reply;
+use super::{PayloadOffer, Reply};
 use crate::frame::{ANNOUNCEMENT_COUNT_MAX, Payload};
 use crate::link::{STANDING_WINDOW_LIFETIME, UNSCHEDULED_BYTES_MAX};
 
@@ -17,6 +17,7 @@ pub(super) struct OutstandingRequests {
     requests: HashMap<u64, (ReplySender, PayloadState, Instant)>,
     /// The payloads that wait for their grant.
     announced_payloads: HashMap<u64, Payload>,
+    offers: HashMap<u64, PayloadOffer>,
     announcement_count: usize,
     held_count: usize,
     unscheduled_bytes: usize,
@@ -87,6 +88,14 @@ impl OutstandingRequests {
         self.requests.insert(request_id, (sender, PayloadState::Announced { is_renewed: false }, Instant::now()));
     }
 
+    pub fn set_offer(&mut self, request_id: u64, offer: PayloadOffer) {
+        self.offers.insert(request_id, offer);
+    }
+
+    pub fn get_offer(&self, request_id: u64) -> Option<&PayloadOffer> {
+        self.offers.get(&request_id)
+    }
+
     pub fn set_standing_window(&mut self, byte_count: usize) {
         self.standing_window = Some((byte_count, Instant::now() + STANDING_WINDOW_LIFETIME));
     }
@@ -108,6 +117,7 @@ impl OutstandingRequests {
 
     pub fn remove_request(&mut self, request_id: u64) -> Option<ReplySender> {
         let (sender, state, _) = self.requests.remove(&request_id)?;
+        self.offers.remove(&request_id).inspect(|offer| offer.record_reply(request_id));
         match state {
             PayloadState::Unscheduled(byte_count) => self.unscheduled_bytes -= byte_count,
             PayloadState::Announced { .. } => {

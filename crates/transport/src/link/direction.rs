@@ -14,9 +14,10 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::drain_rate::DrainRate;
 use super::probes::SAMPLE_INTERVAL;
 use super::schedule::LinkSchedule;
-use crate::frame::{EncodedFrame, FrameKind};
+use crate::frame::{EncodedFrame, FrameKind, GrantMessage};
 use crate::responder::{Charge, ReplyChannel};
 
 const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
@@ -56,6 +57,7 @@ struct DirectionState {
     update_time: Duration,
     /// The holder of the latest grant, unless it has been sampled.
     latest_grantee: Weak<ReplyChannel>,
+    drain_rate: DrainRate,
 }
 
 /// An announced payload, or a `reply` to send.
@@ -67,7 +69,8 @@ pub(crate) struct Waiter {
 impl Direction {
     pub(super) fn new(schedule: LinkSchedule<Waiter>) -> Self {
         let (sender, updates) = mpsc::channel();
-        let state = DirectionState { schedule, updates, update_time: Duration::ZERO, latest_grantee: Weak::new() };
+        let (latest_grantee, drain_rate) = (Weak::new(), DrainRate::default());
+        let state = DirectionState { schedule, updates, update_time: Duration::ZERO, latest_grantee, drain_rate };
         Self {
             state: Mutex::new(state),
             updates: sender,
@@ -105,7 +108,7 @@ impl Direction {
     /// is for rare events.
     pub(crate) fn update_schedule<T>(&self, update: impl FnOnce(&mut LinkSchedule<Waiter>, Duration) -> T) -> T {
         let mut state = self.state.lock();
-        let DirectionState { schedule, updates, update_time, latest_grantee } = &mut *state;
+        let DirectionState { schedule, updates, update_time, latest_grantee, drain_rate } = &mut *state;
         let was_expiry_needed = schedule.is_expiry_needed();
         for (post_time, posted_update) in updates.try_iter() {
             *update_time = post_time.max(*update_time);
@@ -114,12 +117,17 @@ impl Direction {
         let now = self.start_time.elapsed();
         let output = update(schedule, now);
         let grants = SmallVec::<[_; 4]>::from_iter(std::iter::from_fn(|| schedule.poll_grant(now)));
-        let (standing_bytes, is_expiry_needed) = (schedule.get_standing_window_bytes(now), schedule.is_expiry_needed());
+        let (counters, is_expiry_needed) = (schedule.get_counters(), schedule.is_expiry_needed());
+        let queue_duration = drain_rate.estimate_queue_duration(now, &counters);
+        let message = GrantMessage {
+            standing_window_bytes: schedule.get_standing_window_bytes(now),
+            queue_milliseconds: queue_duration.as_millis().try_into().unwrap_or(u32::MAX),
+        };
         if let Some((_, waiter)) = grants.last() {
             *latest_grantee = Arc::downgrade(&waiter.channel);
         }
         self.has_shared_backlog.store(schedule.has_shared_backlog(), Ordering::Relaxed);
-        self.delivered_count.store(schedule.get_counters().delivered_count, Ordering::Relaxed);
+        self.delivered_count.store(counters.delivered_count, Ordering::Relaxed);
         drop(state);
         if is_expiry_needed && !was_expiry_needed {
             self.expiry_needed.notify_one();
@@ -127,7 +135,7 @@ impl Direction {
         for (id, Waiter { channel, reply }) in grants {
             match reply.map(|reply| *reply) {
                 Some((frame, charge)) => channel.outbox.push_frame(frame, Some(charge)),
-                None => channel.send_control_frame(FrameKind::Grant, id.request_id, &standing_bytes),
+                None => channel.send_control_frame(FrameKind::Grant, id.request_id, &message),
             }
         }
         output

@@ -20,7 +20,7 @@ use super::peer_class::PeerClass;
 use super::service::Service;
 use crate::authorization::authorize;
 use crate::credential::Identity;
-use crate::frame::{ANNOUNCEMENT_COUNT_MAX, Frame, FrameKind};
+use crate::frame::{ANNOUNCEMENT_COUNT_MAX, Frame, FrameKind, GrantMessage};
 use crate::handshake::ECHO_PADDING;
 use crate::link::{TransferAttributes, TransferId, Waiter};
 use crate::payload_queue::PayloadQueue;
@@ -214,7 +214,8 @@ impl<'a, S: Service> Connection<'a, S> {
                 arrival.and_then(|(byte_count, duration)| schedule.record_arrival(now, byte_count, duration));
             if let Some((channel, window_bytes)) = standing_sender.zip(reduced_window) {
                 // No request has the id 0, so this grant only replaces the standing window.
-                channel.send_control_frame(FrameKind::Grant, 0, &window_bytes);
+                let message = GrantMessage { standing_window_bytes: window_bytes, queue_milliseconds: 0 };
+                channel.send_control_frame(FrameKind::Grant, 0, &message);
             }
             let Some(id) = transfer else { return };
             schedule.record_delivery(now, id);

@@ -3,6 +3,7 @@
 use futures::future::try_join_all;
 
 use super::*;
+use crate::frame::GrantMessage;
 use crate::link::UNSCHEDULED_BYTES_MAX;
 
 static PAYLOAD: [u8; 256 << 10] = [3; _];
@@ -14,7 +15,7 @@ fn encode_announcement(payload_bytes: usize) -> Vec<u8> {
 async fn open_granted_stream(server: &TestServer) -> TcpStream {
     let mut stream = server.open_authenticated_stream().await;
     stream.write_all(&encode_announcement(PAYLOAD.len())).await.unwrap();
-    read_message::<usize>(&mut stream, FrameKind::Grant).await;
+    read_message::<GrantMessage>(&mut stream, FrameKind::Grant).await;
     stream
 }
 
@@ -174,6 +175,6 @@ async fn a_sender_does_not_wait_until_each_paused_one_has_had_a_grant() {
     };
     let stream = streams.iter_mut().rfind(has_only_probes).unwrap();
     stream.write_all(&probe).await.unwrap();
-    read_message::<usize>(stream, FrameKind::Grant).await;
+    read_message::<GrantMessage>(stream, FrameKind::Grant).await;
     assert!(server.service.link.get().unwrap().get_ingress_counters().waiting_bytes < counters.waiting_bytes);
 }

@@ -3,6 +3,7 @@
 mod authentication;
 mod connections;
 mod grants;
+mod offers;
 mod parsing;
 mod payload_queues;
 mod roles;
