@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import itertools
 import json
 import os
 import socket
@@ -18,6 +19,7 @@ from bench.models.pool import add_pool_options, start_model_pool
 from bench.ranks.command import build_parser, summarize_latencies
 from bench.ranks.hosts import HostGroup, Report
 from bench.ranks.job import WORKLOADS, build_program, start_job
+from bench.ranks.unequal_racks import generate_schedule
 from bench.results import BENCH_DIRECTORY
 from harness.pool import Record
 from harness.processes import run_command
@@ -114,6 +116,23 @@ class RankBenchmarkTest(unittest.TestCase):
         # The bursts of the links carry under a fifth of the bytes, and the rest cannot exceed their rate.
         for name in ("checkpoint", "restart"):
             self.assertLess(result[name]["limit_share"], 1.5)
+
+    def test_the_schedule_moves_slow_racks_and_keeps_the_sum_of_the_rates(self) -> None:
+        steps = list(itertools.islice(generate_schedule(seed=1, rack_count=32, slow_count=4), 20))
+        self.assertEqual(steps[:2], list(itertools.islice(generate_schedule(1, 32, 4), 2)))
+        for before, after in itertools.pairwise(steps):
+            self.assertEqual(len(after.keys() - before.keys()), 1)
+            self.assertAlmostEqual(sum(after.values()), 4 * 0.4)
+
+    def test_unequal_racks_cannot_beat_their_limit(self) -> None:
+        self.require_limited_links()
+        arguments = "--racks 6 --slow-racks 2 --link-mbit 20 --variables 20 --piece-bytes 400000"
+        result = self.run_benchmark(arguments, is_pool_shared=False)
+        self.assertEqual(result["restart"]["verified_bytes"], 4 * 20 * 8 * 37**3)
+        for figures in (result["checkpoints"][0], result["restart"]):
+            # The links' bursts carry a twentieth of the bytes.
+            self.assertGreater(figures["time_over_limit"], 0.9)
+            self.assertGreater(figures["link_bytes_per_stored_byte"], 0.99)
 
     def test_hosts_divide_the_ranks(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -21,6 +21,7 @@ from bench.ranks.fields import write_fields
 from bench.ranks.hosts import HostGroup, Report
 from bench.ranks.job import WORKLOADS, Job, add_job_options, build_program, start_job
 from bench.ranks.servers import LINK_FAULTS, Servers
+from bench.ranks.unequal_racks import UnequalRacks
 from bench.results import CODING_OVERHEAD, GIBIBYTE, print_result
 from harness.loopback_links import BASE_PORT, LoopbackLinks
 from harness.pool import LocalPool, Record
@@ -37,6 +38,9 @@ CASES = {
     # The main job's proportions, with a thousandth of its rates and of each rank's bytes.
     "scale-model": "--servers 20 --host-links 24 --link-mbit 200 --device-limits 23.84 --ranks 1536 "
     "--restart-ranks 1024 --workload columns --variables 20 --piece-bytes 150528",
+    # The main job's pieces, with one stripe per rank. The rate is low enough for a development build on four cores.
+    "unequal-racks": "--racks 32 --slow-racks 4 --link-mbit 20 --queue-kib 512 --ranks 256 --restart-ranks 168 "
+    "--workload columns --variables 128 --piece-bytes 19200 --idle-seconds 1 --directory /dev/shm",
     "links": LIMITED_LINKS,
     "links-slow": f"{LIMITED_LINKS} --link-fault slow",
     "links-lossy": f"{LIMITED_LINKS} --link-fault lossy",
@@ -51,6 +55,7 @@ CASES = {
 # Readers of the previous checkpoint read this fraction of its variables.
 READER_VARIABLE_FRACTION = 0.25
 HOST_LINK_COUNT_MAX = 4096
+TIME_OVER_LIMIT_TARGETS = {"checkpoint": 1.3, "restart": 1.5}
 PERCENTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1}
 
 
@@ -86,6 +91,13 @@ def build_parser() -> argparse.ArgumentParser:
     add("--lossless", action="store_true", help="links slow their senders down instead of dropping packets")
     add("--link-fault", choices=LINK_FAULTS, help="one link has a quarter of the rate, 15%% loss, or no traffic")
     add("--link-fault-at", type=float, default=0, metavar="FRACTION", help="of the last checkpoint; 1 is after it")
+    add = parser.add_argument_group("a new pool of racks, each with one link of --link-mbit").add_argument
+    add("--racks", type=int, default=0, metavar="COUNT", help="each is one fault domain")
+    add("--servers-per-rack", type=int, default=1, metavar="COUNT", help="--kill-at kills those of the last rack")
+    add("--slow-racks", type=int, default=0, metavar="COUNT", help="racks with 20%% to 60%% of the rate at any time")
+    add("--slow-delay", type=float, default=0, metavar="SECONDS", help="the packets of slow racks also arrive late")
+    add("--seed", type=int, default=1, help="of the schedule of the slow racks")
+    add("--log-directory", type=Path, help="receives the servers' logs")
     add = parser.add_argument_group("an existing pool, from one host or many").add_argument
     add("--pool", type=Path, help="the pool file")
     add("--hosts", type=int, default=1, help="count of hosts that run this command")
@@ -128,9 +140,17 @@ def parse_options(case: str) -> argparse.Namespace:
         (options.link_fault_at and not options.link_fault, "--link-fault-at needs --link-fault"),
         (options.link_fault and options.kill_at is not None, "--link-fault cannot be combined with --kill-at"),
         (options.link_fault and options.servers_down, "--link-fault cannot be combined with --servers-down"),
+        (options.racks and not options.link_mbit, "--racks needs --link-mbit"),
+        (options.racks and has_link_option, "--racks excludes --link-fault, --lossless and --host-links"),
+        (options.racks and options.servers_down, "--racks cannot be combined with --servers-down"),
+        (not 0 <= options.slow_racks < max(1, options.racks), "--slow-racks must be from 0 to --racks minus 1"),
+        (options.slow_delay < 0, "--slow-delay must not be negative"),
+        (options.servers_per_rack < 1, "--servers-per-rack must be positive"),
     ]:
         if is_invalid:
             parser.error(message)
+    if options.racks:
+        options.servers = options.racks * options.servers_per_rack
     if options.restart_ranks is None:
         options.restart_ranks = options.ranks
     if options.discard_writes:
@@ -173,8 +193,8 @@ def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: J
         readers = None
         if options.readers and step > 1:
             variable_count = max(1, int(options.variables * READER_VARIABLE_FRACTION))
-            is_zipf = int(options.zipf_readers)
-            job = start_job(options, servers.hosts, options.readers, variable_count=variable_count, is_zipf=is_zipf)
+            overrides = {"variable_count": variable_count, "is_zipf": int(options.zipf_readers)}
+            job = start_job(options, servers.hosts, options.readers, servers.rank_prefixes, **overrides)
             readers = jobs.enter_context(job)
             readers.run_phase("connect")
             readers.run_phase("open", step - 1)
@@ -193,7 +213,8 @@ def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: J
             readers.run_phase("close")
             figures |= {"reader_gib": report.sums["bytes"] / GIBIBYTE, "reader_seconds": report.maxima["seconds"]}
             figures["reader_latency_seconds"] = summarize_latencies(report)
-    return summarize_phases(phases, measure_idle_and_close(options, writers)) | figures
+    figures = summarize_phases(phases, measure_idle_and_close(options, writers)) | figures
+    return servers.compare_with_limit(figures, byte_count * servers.stored_bytes_per_byte)
 
 
 def measure_idle_and_close(options: argparse.Namespace, job: Job) -> Report:
@@ -206,19 +227,20 @@ def measure_idle_and_close(options: argparse.Namespace, job: Job) -> Report:
 def measure_restart(options: argparse.Namespace, servers: Servers, down_count: int) -> Record:
     servers.restart_servers(down_count)
     figures: Record = {}
-    with start_job(options, servers.hosts, options.restart_ranks) as job:
+    with start_job(options, servers.hosts, options.restart_ranks, servers.rank_prefixes) as job:
         with servers.measure_usage("read", job.byte_count, figures):
             phases = {name: job.run_phase(name, options.checkpoints) for name in ("connect", "open", "read")}
         figures["verified_bytes"] = job.run_phase("verify", options.checkpoints).sums["bytes"]
-        return summarize_phases(phases, measure_idle_and_close(options, job)) | figures
+        figures = summarize_phases(phases, measure_idle_and_close(options, job)) | figures
+    return servers.compare_with_limit(figures, job.byte_count * servers.stored_bytes_per_byte / CODING_OVERHEAD)
 
 
 def measure_job(options: argparse.Namespace, directory: Path) -> Record:
     hosts = HostGroup(options.host_index, options.hosts, options.coordinator, options.timeout)
     cluster_arguments, queue_kib = options.cluster_arguments.split(), None if options.lossless else options.queue_kib
-    links = (
-        LoopbackLinks(options.servers, options.host_links, options.link_mbit, queue_kib) if options.link_mbit else None
-    )
+    racks, links = UnequalRacks(options) if options.racks else None, None
+    if options.link_mbit and not racks:
+        links = LoopbackLinks(options.servers, options.host_links, options.link_mbit, queue_kib)
     cluster_arguments += ["--base-port", BASE_PORT] if links else []
     if options.discard_writes:
         os.environ["EPOCHSTORE_DISCARD_WRITES"] = options.discard_writes
@@ -228,12 +250,15 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
         pool = None if options.pool else LocalPool(directory / "pool", options.servers, options.binary)
         os.environ["EPOCHSTORE_POOL"] = str(pool.pool_path if pool else options.pool)
         if pool:
-            stack.enter_context(pool.run_cluster(*cluster_arguments))
+            if racks:
+                options.pid_files = stack.enter_context(racks.run_pool(pool))
+            else:
+                stack.enter_context(pool.run_cluster(*cluster_arguments))
             pool.run_command("container", "create", options.container, *options.container_arguments.split())
-        servers = Servers(options, hosts, pool, links)
-        if pool and (options.link_fault == "silent" or options.kill_signal == "SIGSTOP"):
+        servers = Servers(options, hosts, None if racks else pool, links, racks)
+        if pool and not racks and (options.link_fault == "silent" or options.kill_signal == "SIGSTOP"):
             stack.callback(pool.kill_running_servers, [servers.victim_index])
-        with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
+        with start_job(options, hosts, options.ranks, servers.rank_prefixes, keep_count=options.keep) as writers:
             result: Record = {"connect_seconds": writers.run_phase("connect").maxima["seconds"]}
             steps = range(1, options.checkpoints + 1)
             result["checkpoints"] = [measure_checkpoint(options, servers, writers, step) for step in steps]
@@ -274,13 +299,26 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
     for name, rates in result["limits"].items():
         for figures in restarts if name == "read" else result["checkpoints"]:
             figures[f"{name}_share"] = figures["gib_per_second"] / statistics.mean(rates)
-    if options.link_mbit:
+    if options.link_mbit and not options.racks:
         link_count = min(options.servers, options.host_links or options.servers)
         link_gib_per_second = link_count * options.link_mbit * 1e6 / 8 / GIBIBYTE
         for records, overhead in [(result["checkpoints"], CODING_OVERHEAD), (restarts, 1)]:
             for figures in records:
                 figures["link_share"] = figures["gib_per_second"] * overhead / link_gib_per_second
     return result
+
+
+def print_summary(result: Record) -> None:
+    """Print the main figures of a run with --racks to stderr."""
+    operations = [("checkpoint", figures) for figures in result["checkpoints"]]
+    for name, figures in operations + ([("restart", result["restart"])] if "restart" in result else []):
+        print(
+            f"{name}: {figures['seconds']:.1f} s, {figures['time_over_limit']:.2f} times the limit "
+            f"(target {TIME_OVER_LIMIT_TARGETS[name]}); {figures['link_bytes_per_stored_byte']:.2f} link bytes per "
+            f"stored byte; {figures['new_map_count']} new maps; CPU s: ranks {figures['client_cpu_seconds']:.1f}, "
+            f"servers {figures['server_cpu_seconds']:.1f}; cores {figures['core_busy_share']:.0%} busy",
+            file=sys.stderr,
+        )
 
 
 def main() -> None:
@@ -290,3 +328,5 @@ def main() -> None:
             result = {"case": case or options.workload} | measure_case(options, Path(directory).resolve())
         if options.host_index == 0:
             print_result(result)
+            if options.racks:
+                print_summary(result)

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench.ranks.hosts import HostGroup, Report
+from bench.ranks.unequal_racks import UnequalRacks
 from bench.results import CODING_OVERHEAD
 from harness.loopback_links import BASE_PORT, LoopbackLinks
 from harness.packet_filters import list_loss_matches, replace_table
@@ -54,6 +55,7 @@ def summarize_counters(before: Counters, after: Counters, direction: str, byte_c
         subtract_counters(before, after, name) for name in (f"device_{direction}_bytes", "requests")
     )
     figures = {"device_bytes_per_byte": sum(device_bytes) / byte_count}
+    figures["new_map_count"] = sum(subtract_counters(before, after, "map_version"))
     if requests:
         figures["requests"] = sum(requests)
     for name, values, average in [
@@ -79,22 +81,31 @@ class Servers:
         hosts: HostGroup,
         local_pool: LocalPool | None,
         links: LoopbackLinks | None = None,
+        racks: UnequalRacks | None = None,
     ) -> None:
         self.options = options
         self.hosts = hosts
         self.local_pool = local_pool
         self.links = links
+        self.racks = racks
+        # The ranks are divided among these.
+        self.rank_prefixes = [host.command_prefix for host in racks.client_hosts] if racks else [[]]
         self.victim_index = options.servers // 2
         self.stored_bytes_per_byte = CODING_OVERHEAD
         self.pid_paths: list[Path] = options.pid_files
         self.victim_pid_paths = self.pid_paths if hosts.index == options.hosts - 1 else []
+        if racks:
+            self.victim_pid_paths = self.pid_paths[-options.servers_per_rack :]
         if local_pool:
             self.pid_paths = [local_pool.get_server_directory(index) / "pid" for index in range(options.servers)]
             self.victim_pid_paths = [self.pid_paths[self.victim_index]]
 
+    def get_status(self) -> Record:
+        status: Record = json.loads(run_command(self.options.binary, "status", "--json", "--servers"))
+        return status
+
     def list_responding_servers(self) -> list[Record]:
-        status = json.loads(run_command(self.options.binary, "status", "--json", "--servers"))
-        return [server for server in status["servers"] if server.get("storage")]
+        return [server for server in self.get_status()["servers"] if server.get("storage")]
 
     def read_cpu_seconds(self) -> Counters:
         """Sample the running servers of this host."""
@@ -107,10 +118,12 @@ class Servers:
 
     def read_counters(self) -> Counters:
         """Sample every server of the pool, on host 0 alone."""
-        servers = self.list_responding_servers() if self.hosts.index == 0 else []
+        status = self.get_status() if self.hosts.index == 0 else {"servers": [], "map_version": 0}
+        servers = [server for server in status["servers"] if server.get("storage")]
         with ThreadPoolExecutor(SCRAPE_THREAD_COUNT) as executor:
             counts = executor.map(lambda server: (server["id"], scrape_metric(server, "requests_total")), servers)
-        return {"requests": {server_id: count for server_id, count in counts if count is not None}} | {
+        requests = {server_id: count for server_id, count in counts if count is not None}
+        return {"requests": requests, "map_version": {0: status["map_version"]}} | {
             name: {server["id"]: server["storage"][name] for server in servers}
             for name in ("device_write_bytes", "device_read_bytes")
         }
@@ -121,13 +134,17 @@ class Servers:
         before = self.read_counters()
         self.hosts.wait_for_hosts()
         before |= self.read_cpu_seconds()
-        yield
+        with self.racks.run_schedule(direction, figures) if self.racks else contextlib.nullcontext():
+            yield
         cpu_seconds = sum(subtract_counters(before, self.read_cpu_seconds(), "cpu_seconds"))
         figures |= self.hosts.reduce_reports(Report({"server_cpu_seconds": cpu_seconds} if self.pid_paths else {})).sums
         figures |= summarize_counters(before, self.read_counters(), direction, byte_count)
         if self.options.fields and direction == "write":
             reduced = self.hosts.reduce_reports(Report({"ratio": figures["device_bytes_per_byte"]}))
             self.stored_bytes_per_byte = reduced.sums["ratio"]
+
+    def compare_with_limit(self, figures: Record, stored_bytes: float) -> Record:
+        return self.racks.compare_with_limit(figures, stored_bytes) if self.racks else figures
 
     def inject_fault(self) -> None:
         """Apply --link-fault to the victim, or else send --kill-signal."""

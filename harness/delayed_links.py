@@ -1,0 +1,75 @@
+"""Delays the packets that routed hosts send, without loss. Unlike netem, this needs no further kernel module."""
+
+import collections
+import contextlib
+import fcntl
+import os
+import select
+import socket
+import struct
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Self
+
+from harness.loopback_links import run_tc_commands
+from harness.processes import run_command
+from harness.routed_links import MTU, Host
+
+DEVICE = "delays"
+TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
+SOURCE_ADDRESS = slice(12, 16)
+# Seconds of delay that a host gains per second. A sudden delay would count as silence.
+DELAY_GROWTH = 0.5
+POLL_SECONDS = 0.005
+
+
+class PacketDelays:
+    """A TUN device in the namespace of the `Router`, whose packets a thread writes back later."""
+
+    def __init__(self, delay_seconds: float) -> None:
+        self.delay_seconds = delay_seconds
+        # The time at which each host's delay began, by its packed address.
+        self.start_times: dict[bytes, float] = {}
+        self.descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(self.descriptor, TUNSETIFF, struct.pack("16sH22x", DEVICE.encode(), IFF_TUN | IFF_NO_PI))
+        run_command("ip", "link", "set", DEVICE, "up", "mtu", MTU, "txqueuelen", 30000)
+        for name in ("all", DEVICE):
+            Path(f"/proc/sys/net/ipv4/conf/{name}/rp_filter").write_text("0")
+
+    def start_delay(self, host: Host) -> None:
+        self.start_times[socket.inet_aton(host.address)] = time.monotonic()
+        device, action = host.router_device, f"action mirred egress redirect dev {DEVICE}"
+        redirection = f"filter add dev {device} parent ffff: protocol ip u32 match u32 0 0 {action}"
+        run_tc_commands([f"qdisc add dev {device} ingress", redirection])
+
+    def end_delay(self, host: Host) -> None:
+        """The host's delayed packets arrive at once."""
+        del self.start_times[socket.inet_aton(host.address)]
+        run_tc_commands([f"qdisc delete dev {host.router_device} ingress"])
+
+    def forward_packets(self, is_finished: threading.Event) -> None:
+        queues: dict[bytes, collections.deque[tuple[float, bytes]]] = collections.defaultdict(collections.deque)
+        while not is_finished.is_set():
+            select.select([self.descriptor], [], [], POLL_SECONDS)
+            now = time.monotonic()
+            with contextlib.suppress(BlockingIOError):
+                while packet := os.read(self.descriptor, MTU):
+                    queues[packet[SOURCE_ADDRESS]].append((now, packet))
+            for address, queue in queues.items():
+                delay_seconds = min(self.delay_seconds, (now - self.start_times.get(address, now)) * DELAY_GROWTH)
+                while queue and queue[0][0] + delay_seconds <= now:
+                    os.write(self.descriptor, queue.popleft()[1])
+
+    @contextlib.contextmanager
+    def run_forwarding(self) -> Iterator[Self]:
+        is_finished = threading.Event()
+        with ThreadPoolExecutor(1) as executor:
+            task = executor.submit(self.forward_packets, is_finished)
+            try:
+                yield self
+            finally:
+                is_finished.set()
+            task.result()
