@@ -143,7 +143,7 @@ async fn fill_pool(
     let model = DiscardedCheckpoints {
         first_generation: FIRST_GENERATION,
         checkpoint_count,
-        width: placement.get_layout(GroupId(0)).members.len() as u8,
+        width: placement.get_layout(GroupId(0)).get_stripe_width_max() as u8,
     };
     for checkpoint in 0..checkpoint_count {
         let (name, epoch) = (format!("retained-{checkpoint}"), compute_snapshot_epoch(model, checkpoint));
@@ -153,8 +153,9 @@ async fn fill_pool(
     }
     cluster.stop()?;
     let groups = (0..placement.get_map().parameters.group_count).map(GroupId);
-    let scopes =
-        Vec::from_iter(groups.map(|group| (StripeScope { container, group }, &placement.get_layout(group).members)));
+    let scopes = Vec::from_iter(
+        groups.map(|group| (StripeScope { container, group }, placement.get_layout(group).get_regular_members())),
+    );
     let indexes = thread::scope(|threads| {
         let builders = Vec::from_iter(scopes.iter().map(|&(scope, members)| {
             threads.spawn(move || Ok((scope.group, load_or_build_index(cache_directory, model, scope, members)?)))

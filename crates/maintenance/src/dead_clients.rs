@@ -96,7 +96,7 @@ pub(crate) async fn run_observations(context: Arc<Context>) {
     }
 }
 
-/// Asks the groups of which this server is a member whether their retention is behind. It never returns.
+/// Asks the groups of which this server is a regular member whether their retention is behind. It never returns.
 async fn poll_leaders(context: &Context) {
     let poll_leader = |group| async move {
         let reply = context.session.call_group(group, GroupRequest::CheckReclamation);
@@ -107,7 +107,7 @@ async fn poll_leaders(context: &Context) {
     loop {
         let placement = context.session.get_placement();
         let mut groups = Vec::from_iter((0..placement.get_map().parameters.group_count).map(GroupId));
-        groups.retain(|&group| placement.get_layout(group).members.contains(&context.instance.server));
+        groups.retain(|&group| placement.get_layout(group).get_regular_members().contains(&context.instance.server));
         tokio::join!(join_all(groups.into_iter().map(poll_leader)), sleep(LEADER_POLL_INTERVAL));
     }
 }

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochstore_group::LeaderView;
-use epochstore_placement::Placement;
+use epochstore_placement::{Placement, SubstitutePolicy};
 use epochstore_protocol::{ContainerId, FragmentId, GroupId, ServerId, ServerInstance};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::damage::{DamageTable, StripeKey};
-use crate::plan::is_reachable;
+use crate::plan::{is_misplaced, is_reachable};
 
 pub(crate) struct LedGroup {
     pub id: GroupId,
@@ -20,6 +21,8 @@ pub(crate) struct LedGroup {
     pub new_damage: Notify,
     /// Makes rebuild start over, because a holder has lost or regained a device.
     pub inventory_changed: Notify,
+    /// Set from when a substitute is overloaded until all are vacated. Accessed only under a host's lock.
+    is_vacating: AtomicBool,
     /// One channel per task, because a channel wakes its receivers in a random order.
     changes: Mutex<Vec<watch::Sender<()>>>,
 }
@@ -31,6 +34,7 @@ impl LedGroup {
             damage: Mutex::default(),
             new_damage: Notify::new(),
             inventory_changed: Notify::new(),
+            is_vacating: AtomicBool::new(false),
             changes: Mutex::default(),
         }
     }
@@ -43,6 +47,17 @@ impl LedGroup {
         let (sender, receiver) = watch::channel(());
         self.changes.lock().push(sender);
         receiver
+    }
+
+    /// Returns the policy for the stripes of `view`. An overloaded substitute gives up all its fragments, not only the
+    /// excess, because it has usually lost its slot to a server that needs them.
+    pub fn update_policy(&self, placement: &Placement, view: LeaderView<'_>) -> SubstitutePolicy {
+        let iter_lists = || view.index.iter_holder_lists().map(|(_, list)| (&list.holders[..], list.stripe_count));
+        let is_vacating = (self.is_vacating.load(Ordering::Relaxed)
+            || placement.has_overloaded_substitute(self.id, iter_lists()))
+            && iter_lists().any(|(holders, _)| is_misplaced(placement, self.id, SubstitutePolicy::Vacate, holders));
+        self.is_vacating.store(is_vacating, Ordering::Relaxed);
+        if is_vacating { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep }
     }
 
     /// Queues an unchecked claim that a fragment is missing or corrupt.

@@ -240,6 +240,11 @@ impl Maintenance {
         self.context.pressure.request_check();
     }
 
+    /// Handles `FragmentRequest::ScheduleSweep`.
+    pub fn handle_sweep_request(&self, scope: StripeScope) {
+        sweep::schedule_relocated_scope(&self.context, scope);
+    }
+
     /// Notes that the store of `copy` got `NoSpace`.
     pub fn handle_refused_store(&self, copy: CopyId) {
         self.context.sweeps.record_refusal();

@@ -1,6 +1,6 @@
 //! Decides what one stripe needs. Failure, return, drain, extension and damage all take this path.
 
-use epochstore_placement::{FragmentState, Placement};
+use epochstore_placement::{FragmentState, Placement, SubstitutePolicy};
 use epochstore_protocol::{
     DATA_FRAGMENT_COUNT_MAX, FragmentMove, GroupId, PoolMap, Redundancy, ServerEntry, ServerId, StripeLocation,
 };
@@ -56,15 +56,21 @@ fn get_fragment_state(map: &PoolMap, holder: ServerId, damaged_holders: &[Server
 }
 
 /// Returns whether [`plan_repair`] moves a readable fragment of the stripes of `group` that have these `holders`.
-pub(crate) fn is_misplaced(placement: &Placement, group: GroupId, holders: &[ServerId]) -> bool {
+pub(crate) fn is_misplaced(
+    placement: &Placement,
+    group: GroupId,
+    policy: SubstitutePolicy,
+    holders: &[ServerId],
+) -> bool {
     let get_state = |index: usize| get_fragment_state(placement.get_map(), holders[index], &[]);
-    placement.get_layout(group).has_misplaced_fragment(holders, get_state)
+    placement.get_layout(group).has_misplaced_fragment(policy, holders, get_state)
 }
 
 /// Plans the repair of a stripe of `group`. `damaged_holders` are known to have no intact copy of their fragment.
 pub fn plan_repair(
     placement: &Placement,
     group: GroupId,
+    policy: SubstitutePolicy,
     stripe: &StripeLocation,
     damaged_holders: &[ServerId],
 ) -> RepairPlan {
@@ -76,7 +82,9 @@ pub fn plan_repair(
     }
     let get_state = |index: usize| get_fragment_state(map, stripe.holders[index], damaged_holders);
     let mut moves = Vec::new();
-    for (index, destination) in layout.plan_holders(stripe.id, &stripe.holders, get_state).into_iter().enumerate() {
+    for (index, destination) in
+        layout.plan_holders_under(policy, stripe.id, &stripe.holders, get_state).into_iter().enumerate()
+    {
         let Some(destination) = destination else {
             return RepairPlan::Rewrite(
                 layout.limit_redundancy(Redundancy::new(DATA_FRAGMENT_COUNT_MAX as u8, parity_count)),
@@ -97,6 +105,7 @@ pub(crate) mod tests {
         Generation, Incarnation, MapVersion, PoolId, PoolParameters, ServerState, StripeId, StripeShape,
     };
 
+    use super::SubstitutePolicy::Vacate;
     use super::*;
 
     const GROUP: GroupId = GroupId(0);
@@ -128,9 +137,12 @@ pub(crate) mod tests {
     #[test]
     fn a_damaged_member_is_repaired_in_place() {
         let (placement, stripe) = (create_placement(18, &[]), create_stripe(18, 16));
-        assert_eq!(plan_repair(&placement, GROUP, &stripe, &[]), RepairPlan::Healthy);
+        assert_eq!(plan_repair(&placement, GROUP, Vacate, &stripe, &[]), RepairPlan::Healthy);
         let expected = FragmentMove { index: 4, destination: stripe.holders[4] };
-        assert_eq!(plan_repair(&placement, GROUP, &stripe, &stripe.holders[4..5]), RepairPlan::Move(vec![expected]));
+        assert_eq!(
+            plan_repair(&placement, GROUP, Vacate, &stripe, &stripe.holders[4..5]),
+            RepairPlan::Move(vec![expected])
+        );
     }
 
     #[test]
@@ -139,7 +151,7 @@ pub(crate) mod tests {
             let stripe = create_stripe(36, data_count);
             let states = [(stripe.holders[0], ServerState::Down), (stripe.holders[2], ServerState::Draining)];
             let placement = create_placement(36, &states);
-            let RepairPlan::Move(moves) = plan_repair(&placement, GROUP, &stripe, &[]) else {
+            let RepairPlan::Move(moves) = plan_repair(&placement, GROUP, Vacate, &stripe, &[]) else {
                 panic!("expected moves")
             };
             assert_eq!(moves.iter().map(|item| item.index).collect::<Vec<_>>(), [0, 2]);
@@ -160,7 +172,7 @@ pub(crate) mod tests {
         assert!(!new_stripe.holders.contains(&old_stripe.holders[0]));
         for placement in [ServerState::Slow, ServerState::SlowBackup, ServerState::Recovered].map(create_placement) {
             for stripe in [&old_stripe, &new_stripe] {
-                assert_eq!(plan_repair(&placement, GROUP, stripe, &[]), RepairPlan::Healthy);
+                assert_eq!(plan_repair(&placement, GROUP, Vacate, stripe, &[]), RepairPlan::Healthy);
             }
         }
     }
@@ -170,7 +182,7 @@ pub(crate) mod tests {
         for (data_count, is_rewritten) in [(4, false), (6, true)] {
             let stripe = create_stripe(8, data_count);
             let placement = create_placement(8, &[(stripe.holders[0], ServerState::Slow)]);
-            match plan_repair(&placement, GROUP, &stripe, &stripe.holders[..1]) {
+            match plan_repair(&placement, GROUP, Vacate, &stripe, &stripe.holders[..1]) {
                 RepairPlan::Move(moves) => assert!(!is_rewritten && !stripe.holders.contains(&moves[0].destination)),
                 plan => assert_eq!((is_rewritten, plan), (true, RepairPlan::Rewrite(Redundancy::new(5, 2)))),
             }
@@ -180,7 +192,7 @@ pub(crate) mod tests {
     #[test]
     fn a_stripe_without_a_spare_member_is_rewritten_narrower() {
         let placement = create_placement(18, &[(ServerId(1), ServerState::Down), (ServerId(2), ServerState::Excluded)]);
-        let plan = plan_repair(&placement, GROUP, &create_stripe(18, 16), &[]);
+        let plan = plan_repair(&placement, GROUP, Vacate, &create_stripe(18, 16), &[]);
         assert_eq!(plan, RepairPlan::Rewrite(Redundancy::new(14, 2)));
     }
 
@@ -191,7 +203,7 @@ pub(crate) mod tests {
             let stripe =
                 StripeLocation { shape: Redundancy::new(stripe.shape.data_count - 1, 3).create_shape(9), ..stripe };
             let states = Vec::from_iter(stripe.holders.iter().copied().zip(states.iter().copied()));
-            plan_repair(&create_placement(server_count, &states), GROUP, &stripe, &[])
+            plan_repair(&create_placement(server_count, &states), GROUP, Vacate, &stripe, &[])
         };
         assert!(matches!(plan(36, &[ServerState::Down; 3]), RepairPlan::Move(moves) if moves.len() == 3));
         assert_eq!(plan(36, &[ServerState::Down; 4]), RepairPlan::Blocked);
@@ -205,7 +217,7 @@ pub(crate) mod tests {
     fn three_unreadable_fragments_block_the_repair_and_none_counts_twice() {
         let stripe = create_stripe(36, 16);
         let placement = create_placement(36, &[0, 1].map(|index| (stripe.holders[index], ServerState::Down)));
-        assert!(matches!(plan_repair(&placement, GROUP, &stripe, &stripe.holders[..2]), RepairPlan::Move(_)));
-        assert_eq!(plan_repair(&placement, GROUP, &stripe, &stripe.holders[2..3]), RepairPlan::Blocked);
+        assert!(matches!(plan_repair(&placement, GROUP, Vacate, &stripe, &stripe.holders[..2]), RepairPlan::Move(_)));
+        assert_eq!(plan_repair(&placement, GROUP, Vacate, &stripe, &stripe.holders[2..3]), RepairPlan::Blocked);
     }
 }

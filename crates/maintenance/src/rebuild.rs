@@ -5,14 +5,17 @@
 //! is the group's log, so a change of the group's servers simply cancels both and starts them again. If both work on one
 //! stripe, the log refuses the later relocation.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_group::{MaintenanceCommand, Relocation};
+use epochstore_group::{LeaderView, MaintenanceCommand, Relocation};
 use epochstore_index::HolderList;
+use epochstore_placement::SubstitutePolicy;
 use epochstore_protocol::{
-    ContainerId, Error, FragmentMove, Result, ServerId, StripeLocation, StripeScope, Threshold, define_threshold,
+    ContainerId, Error, FragmentMove, FragmentRequest, Result, ServerId, StripeLocation, StripeScope, Threshold,
+    define_threshold,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
 use tokio::sync::{Notify, mpsc, watch};
@@ -63,7 +66,13 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
         match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
             Ok(Some(servers)) => {
                 let dispatcher = &Dispatcher::new(&context, &group);
-                let rebuild = Rebuild { context: &context, group: &group, servers: &servers, dispatcher };
+                let rebuild = Rebuild {
+                    context: &context,
+                    group: &group,
+                    servers: &servers,
+                    dispatcher,
+                    policy: SubstitutePolicy::Keep,
+                };
                 let damage_checked = Notify::new();
                 tokio::select! {
                     biased;
@@ -91,6 +100,7 @@ struct Rebuild<'a> {
     group: &'a LedGroup,
     servers: &'a GroupServers,
     dispatcher: &'a Dispatcher<'a>,
+    policy: SubstitutePolicy,
 }
 
 /// A stripe whose new copies are stored, and the relocations that remain to be logged for it.
@@ -127,7 +137,7 @@ impl<'a> Rebuild<'a> {
 
     /// Returns only when this server has stopped serving the group.
     async fn relocate_fragments(
-        self,
+        mut self,
         grace_deadline: &mut Option<Instant>,
         damage_checked: &Notify,
         index_changes: &mut watch::Receiver<()>,
@@ -135,8 +145,11 @@ impl<'a> Rebuild<'a> {
         update_downtimes(self.context);
         let mut backoff = Backoff::default();
         let start_time = *grace_deadline.get_or_insert_with(|| Instant::now() + GRACE_PERIOD);
-        while self.context.read_group(self.group.id, |_| ()).is_ok() {
+        loop {
             index_changes.mark_unchanged();
+            let update_policy = |view: LeaderView<'_>| self.group.update_policy(&self.servers.placement, view);
+            let Ok(policy) = self.context.read_group(self.group.id, update_policy) else { return };
+            self.policy = policy;
             let (delays, has_started) = (self.list_delays(start_time), Instant::now() >= start_time);
             let count_unreadable =
                 |holders: &[_]| count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
@@ -147,7 +160,7 @@ impl<'a> Rebuild<'a> {
             let is_due = |HolderList { holders, parity_count, .. }: &HolderList| {
                 count_unreadable(holders) <= usize::from(*parity_count)
                     && (holders.iter().any(|&holder| self.servers.is_former_member(holder))
-                        || has_started && is_misplaced(&self.servers.placement, self.group.id, holders))
+                        || has_started && is_misplaced(&self.servers.placement, self.group.id, policy, holders))
                     && delays.iter().all(|(_, server)| !holders.contains(server))
             };
             let outcome = (self.relocate_stripes(WorkClass::Critical, is_critical).await)
@@ -167,6 +180,10 @@ impl<'a> Rebuild<'a> {
                 _ = timeout_at(deadline, damage_checked.notified()).await;
             } else {
                 *grace_deadline = None;
+                // A pass that has vacated the substitutes ends that policy before further stripes use them.
+                _ = self
+                    .context
+                    .read_group(self.group.id, |view| self.group.update_policy(&self.servers.placement, view));
                 // Whatever remains on former members is blocked until the damage or the group's servers change.
                 tokio::select! {
                     biased;
@@ -180,7 +197,8 @@ impl<'a> Rebuild<'a> {
     }
 
     fn has_misplaced_stripe(self) -> bool {
-        let is_selected = |list: &HolderList| is_misplaced(&self.servers.placement, self.group.id, &list.holders);
+        let is_selected =
+            |list: &HolderList| is_misplaced(&self.servers.placement, self.group.id, self.policy, &list.holders);
         self.context.read_group(self.group.id, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))
             == Ok(true)
     }
@@ -319,7 +337,7 @@ impl<'a> Rebuild<'a> {
             return Ok(None);
         }
         let mut relocations = Vec::new();
-        let result = match plan_repair(placement, scope.group, &stripe, &damaged_holders) {
+        let result = match plan_repair(placement, scope.group, self.policy, &stripe, &damaged_holders) {
             RepairPlan::Healthy => return Ok(None),
             RepairPlan::Blocked => return self.recheck_damage(scope, &stripe, &damaged_holders).await.map(|()| None),
             RepairPlan::Move(moves) => {
@@ -409,6 +427,15 @@ impl<'a> Rebuild<'a> {
     async fn log_relocations(self, container: ContainerId, relocations: Vec<Relocation>) -> Result<()> {
         if relocations.is_empty() {
             return Ok(());
+        }
+        let old_holders = BTreeSet::from_iter(relocations.iter().map(|relocation| relocation.old_holder));
+        // A former member sweeps until it has no copy left, but a member has no reason to.
+        for holder in old_holders.into_iter().filter(|holder| self.servers.get_members().contains(holder)) {
+            let (session, scope) = (self.context.session.clone(), StripeScope { container, group: self.group.id });
+            // The request precedes the entry, so that a cancellation does not omit it. The sweep starts much later.
+            self.context.runtime.spawn(async move {
+                _ = session.call_holder(holder, scope, FragmentRequest::ScheduleSweep, Default::default()).await;
+            });
         }
         self.context.log_command(self.group.id, MaintenanceCommand::Relocate { container, relocations }).await
     }

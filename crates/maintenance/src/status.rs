@@ -92,7 +92,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;
     let damage = led_group.damage.lock();
     let unverified = servers.map(|servers| servers.list_unverified(&damage));
-    let unverified_count = if unverified.is_none() { layout.members.len() } else { 0 };
+    let unverified_count = if unverified.is_none() { layout.get_regular_members().len() } else { 0 };
     status.unverified_holder_count = (unverified_count + damage.count_reported_fragments_max(map)) as u32;
     status.rebuild_obstacle = damage.describe_obstacle();
     drop(damage);
@@ -104,6 +104,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
             status.unverified_holder_count += u32::from(view.has_witness);
             status.last_lost_container = view.last_lost_container;
+            let policy = led_group.update_policy(&placement, view);
             for (container, &HolderList { ref holders, parity_count, stripe_count }) in view.index.iter_holder_lists() {
                 status.holders.extend(holders.iter());
                 if layout.members.len() <= parity_count.into() {
@@ -113,7 +114,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
                 if count_unreadable_fragments(map, holders, &[]) > 0 && !has_failed_holder(map, holders, &[]) {
                     status.deferred_stripe_count += stripe_count;
                 }
-                if is_misplaced(&placement, group, holders) {
+                if is_misplaced(&placement, group, policy, holders) {
                     status.misplaced_stripe_count += stripe_count;
                     let domain_count =
                         placement.count_tolerated_domain_failures(holders.iter().copied(), parity_count.into());

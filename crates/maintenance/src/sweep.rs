@@ -10,6 +10,7 @@
 //! | this server started or was readmitted | it missed deletes | all |
 //! | a group's leader or replicas changed | queued deletes were lost | all of the group |
 //! | this server is not a member of a group | relocations replaced its copies | all of the group, until none is left |
+//! | a leader sent `ScheduleSweep` | relocations replaced a substitute's copies | all of the scope |
 //! | [`FULL_SWEEP_INTERVAL`] passed | anything else | all |
 //! | a client waits for an idle pool to settle | any of these | all, with an early expiry fence |
 //!
@@ -120,6 +121,11 @@ pub(crate) fn schedule_groups(context: &Context, is_selected: impl Fn(GroupId) -
     for scope in context.stores.iter().flat_map(|store| store.list_scopes()).filter(|scope| is_selected(scope.group)) {
         queue.schedule_sweep(scope, ALL_GENERATIONS, MAP_CHANGE_DELAY);
     }
+}
+
+/// Schedules a sweep of all copies of `scope`, some of which its leader is relocating.
+pub(crate) fn schedule_relocated_scope(context: &Context, scope: StripeScope) {
+    choose_queue(context, ALL_GENERATIONS).schedule_sweep(scope, ALL_GENERATIONS, REPEAT_DELAY);
 }
 
 /// Schedules the sweeps that the start, map changes and the passage of time call for, and wakes the rebuilds.

@@ -39,7 +39,7 @@ impl PoolModel {
         let layouts = common::compute_layouts(&common::create_map(server_count, server_count, domain_count));
         let mut server_groups = vec![Vec::new(); server_count];
         for (group, layout) in layouts.iter().enumerate() {
-            layout.members.iter().for_each(|member| server_groups[member.0 as usize].push(group));
+            layout.get_regular_members().iter().for_each(|member| server_groups[member.0 as usize].push(group));
         }
         Self { domain_count, server_groups, group_count: layouts.len() }
     }

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use epochstore_protocol::{PoolMap, ServerId};
 
+use crate::layout::HolderList;
+
 /// Maps each server to the lowest server id in its fault domain.
-#[derive(Debug, PartialEq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) struct FaultDomains(Vec<ServerId>);
 
 impl FaultDomains {
@@ -28,7 +30,8 @@ impl FaultDomains {
     }
 
     pub(crate) fn get_domain(&self, server: ServerId) -> ServerId {
-        self.0[server.0 as usize]
+        // A peer with a newer map can name a server that this one lacks.
+        *self.0.get(server.0 as usize).unwrap_or(&server)
     }
 
     /// Returns how many domains can fail, whichever they are, with at most `loss_count_max` of `servers` among them.
@@ -37,8 +40,7 @@ impl FaultDomains {
         servers: impl Iterator<Item = ServerId>,
         loss_count_max: usize,
     ) -> usize {
-        // A peer with a newer map can name a server that this one lacks.
-        let mut domains: Vec<_> = servers.map(|server| *self.0.get(server.0 as usize).unwrap_or(&server)).collect();
+        let mut domains: Vec<_> = servers.map(|server| self.get_domain(server)).collect();
         domains.sort_unstable();
         let mut sizes: Vec<_> = domains.chunk_by(|a, b| a == b).map(<[_]>::len).collect();
         sizes.sort_unstable();
@@ -48,7 +50,8 @@ impl FaultDomains {
 
     /// Returns the most of `servers` that are in one fault domain.
     pub(crate) fn count_in_largest_domain(&self, servers: &[ServerId]) -> usize {
-        servers.iter().map(|&server| self.count_in_domain(servers, server)).max().unwrap_or(0)
+        let domains = HolderList::from_iter(servers.iter().map(|&server| self.get_domain(server)));
+        domains.iter().map(|domain| domains.iter().filter(|&other| other == domain).count()).max().unwrap_or(0)
     }
 
     /// Returns how many of `servers` are in the fault domain of `server`.

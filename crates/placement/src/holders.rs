@@ -1,11 +1,9 @@
 //! The one rule for where a stripe's fragments belong. See `journal/stripe-placement-rule.md`.
 //!
-//! A fragment on a regular member is always well placed. One on a substitute is well placed only if
+//! A fragment on a regular member is always well placed. One on a substitute is well placed if the stripe stays within
+//! the group's limit per fault domain, and the [`SubstitutePolicy`] does not move it.
 //!
-//! 1. the stripe stays within the group's limit per fault domain, and
-//! 2. no regular member that has never been avoided could take it.
-//!
-//! [`GroupLayout::choose_holders`] satisfies both, and still does once the avoided members have recovered.
+//! [`GroupLayout::choose_holders`] satisfies both policies, and still does once the avoided members have recovered.
 
 use epochstore_protocol::{Generation, MEMBER_COUNT_MAX, ServerId, StripeId};
 use smallvec::SmallVec;
@@ -23,6 +21,17 @@ pub enum FragmentState {
     Deferred,
 }
 
+/// Whether fragments stay on substitutes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SubstitutePolicy {
+    /// They stay.
+    #[default]
+    Keep,
+    /// They move to any regular member that has room and has never been avoided. That restores the balance of a group
+    /// with an [overloaded substitute](crate::Placement::has_overloaded_substitute).
+    Vacate,
+}
+
 /// By fragment index, the server that should hold it, or `None` if no usable member can.
 pub type HolderPlan = SmallVec<[Option<ServerId>; MEMBER_COUNT_MAX]>;
 
@@ -30,6 +39,17 @@ impl GroupLayout {
     /// Returns the well-placed holders that are closest to `holders`. `get_state` takes a fragment index.
     pub fn plan_holders(
         &self,
+        stripe: StripeId,
+        holders: &[ServerId],
+        get_state: impl Fn(usize) -> FragmentState,
+    ) -> HolderPlan {
+        self.plan_holders_under(SubstitutePolicy::Keep, stripe, holders, get_state)
+    }
+
+    /// Like [`Self::plan_holders`], under any `policy`.
+    pub fn plan_holders_under(
+        &self,
+        policy: SubstitutePolicy,
         stripe: StripeId,
         holders: &[ServerId],
         get_state: impl Fn(usize) -> FragmentState,
@@ -54,6 +74,9 @@ impl GroupLayout {
                 substitute_indexes.push(index);
             }
         }
+        if policy == SubstitutePolicy::Keep {
+            substitute_indexes.clear();
+        }
         // One stripe cannot name a server twice, even while its relocations are logged one by one.
         let is_free = |server: &ServerId| !holders.contains(server) && !self.is_avoided(*server);
         for index in 0..plan.len() {
@@ -77,11 +100,20 @@ impl GroupLayout {
         plan
     }
 
-    /// Returns whether [`Self::plan_holders`] moves a stored fragment.
-    pub fn has_misplaced_fragment(&self, holders: &[ServerId], get_state: impl Fn(usize) -> FragmentState) -> bool {
+    /// Returns whether [`Self::plan_holders_under`] moves a stored fragment.
+    pub fn has_misplaced_fragment(
+        &self,
+        policy: SubstitutePolicy,
+        holders: &[ServerId],
+        get_state: impl Fn(usize) -> FragmentState,
+    ) -> bool {
         // The stripe's id only orders the destinations.
-        let plan =
-            self.plan_holders(StripeId { generation: Generation(0), client: 0, sequence: 0 }, holders, &get_state);
+        let plan = self.plan_holders_under(
+            policy,
+            StripeId { generation: Generation(0), client: 0, sequence: 0 },
+            holders,
+            &get_state,
+        );
         (0..holders.len()).any(|index| get_state(index) == FragmentState::Stored && plan[index] != Some(holders[index]))
     }
 

@@ -38,14 +38,12 @@ impl Ring {
             servers.chunk_by(|&a, &b| domains.get_domain(a) == domains.get_domain(b)).map(<[_]>::len).collect();
         let width = server_count.min(MEMBER_COUNT_MAX);
         let domain_size_max = domain_sizes.iter().copied().max().unwrap_or(0);
-        // A step near 0.618 of the length spreads the first few spares over the whole ring.
-        let spare_step = (server_count * 618 / 1000..).find(|&step| compute_gcd(step, server_count) == 1).unwrap_or(1);
         Self {
             servers,
             cells: cut_cells(&domain_sizes, server_count / width.max(1)),
             width,
             domain_member_count_max: (domain_size_max * width).div_ceil(server_count.max(1)).max(1),
-            spare_step,
+            spare_step: choose_coprime_step(server_count),
         }
     }
 
@@ -110,6 +108,11 @@ fn cut_cells(domain_sizes: &[usize], cell_length_max: usize) -> Vec<Range<usize>
 /// Returns `index % length` for an `index` below `2 * length`.
 fn wrap_index(index: usize, length: usize) -> usize {
     if index < length { index } else { index - length }
+}
+
+/// Returns a step near 0.618 of `length`, which spreads the first few positions over the whole ring, and reaches all.
+pub(crate) fn choose_coprime_step(length: usize) -> usize {
+    (length * 618 / 1000..).find(|&step| compute_gcd(step, length) == 1).unwrap_or(1)
 }
 
 fn compute_gcd(a: usize, b: usize) -> usize {

@@ -1,10 +1,12 @@
 //! The servers of one group, and the choice of a stripe's holders among them.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use epochstore_protocol::{MEMBER_COUNT_MAX, Redundancy, ServerId, StripeId};
 use smallvec::SmallVec;
 
+use crate::domains::FaultDomains;
 use crate::hash::choose_index;
 
 pub(crate) type HolderList = SmallVec<[ServerId; MEMBER_COUNT_MAX]>;
@@ -19,16 +21,17 @@ pub struct GroupLayout {
     pub(crate) substitution: Option<Substitution>,
 }
 
-/// The part of a layout that exists only while a regular member is slow, has recovered or is stopped for maintenance.
+/// The part of a layout that exists only if the group has substitutes, or a member that needs them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Substitution {
     pub regular_member_count: usize,
+    /// The substitutes that get new fragments.
+    pub substitutes: Vec<ServerId>,
     /// The members that get no new fragments.
     pub avoided_members: Vec<ServerId>,
-    /// The members that are or have been avoided, so that substitutes may hold fragments in their place.
+    /// The members that are or have been avoided, so that no fragment returns to them from a substitute.
     pub substituted_members: Vec<ServerId>,
-    /// Each member, and each server that would be one if it were not stopped for maintenance, with its fault domain.
-    pub domains: Vec<(ServerId, ServerId)>,
+    pub domains: Arc<FaultDomains>,
     /// The most regular members in one fault domain. No stripe gets more holders in one.
     pub domain_holder_count_max: usize,
     pub stripe_width_max: usize,
@@ -116,16 +119,71 @@ impl GroupLayout {
         candidates.clone().find(|&member| !self.is_avoided(member)).or_else(|| candidates.next())
     }
 
-    /// Iterates over the members that have room beside `holders`, the regular ones first.
-    pub(crate) fn iter_candidates(
+    /// Returns the member to which a writer moves the waiting fragment `index` of a stripe on `holders`. That is neither
+    /// one of `holders`, nor avoided, nor one that `is_excluded`. It is in the fault domain of the present holder, which
+    /// may share the cause of its delay, only if no other domain has room.
+    pub fn choose_alternative(
         &self,
         stripe: StripeId,
         holders: &[ServerId],
+        index: usize,
+        is_excluded: impl Fn(ServerId) -> bool,
+    ) -> Option<ServerId> {
+        let mut others = HolderList::from_slice(holders);
+        let holder = others.remove(index);
+        let is_usable = |member: ServerId| member != holder && !self.is_avoided(member) && !is_excluded(member);
+        let is_preferred = |member: ServerId| is_usable(member) && !self.is_same_domain(member, holder);
+        let preferred = self.iter_included_candidates(stripe, &others, is_preferred).next();
+        preferred.or_else(|| self.iter_included_candidates(stripe, &others, is_usable).next())
+    }
+
+    /// Returns whether two servers are in one fault domain. It is false in a group without substitutes.
+    pub fn is_same_domain(&self, server: ServerId, other: ServerId) -> bool {
+        self.substitution.as_ref().is_some_and(|it| it.domains.get_domain(server) == it.domains.get_domain(other))
+    }
+
+    /// Returns the most fragments that a new stripe can have on the servers that satisfy `is_counted`.
+    pub fn count_holders_max(&self, is_counted: impl Fn(&ServerId) -> bool) -> usize {
+        let mut holders = HolderList::new();
+        for &member in self.members.iter().filter(|member| is_counted(member)) {
+            if self.has_room_in_domain(member, &holders) {
+                holders.push(member);
+            }
+        }
+        holders.len()
+    }
+
+    /// Iterates over the members that have room beside `holders`, the regular ones first. Some may be avoided.
+    pub fn iter_candidates(&self, stripe: StripeId, holders: &[ServerId]) -> impl Iterator<Item = ServerId> + Clone {
+        self.iter_included_candidates(stripe, holders, |_| true)
+    }
+
+    /// Like [`Self::iter_candidates`], but only those that satisfy `is_included`. Unlike a filter on that result, it
+    /// spreads the load of the omitted substitutes over all others.
+    ///
+    /// Stripes that begin on the same member get the same order, because the index stores each distinct list of holders.
+    pub fn iter_included_candidates(
+        &self,
+        stripe: StripeId,
+        holders: &[ServerId],
+        is_included: impl Fn(ServerId) -> bool + Copy,
     ) -> impl Iterator<Item = ServerId> + Clone {
-        let substitutes = self.get_substitutes();
-        let first_index = choose_index([u64::from(stripe.sequence), stripe.client], substitutes.len());
-        (self.rotate_regular_members(stripe).chain(rotate_servers(substitutes, first_index)))
-            .filter(|member| !holders.contains(member) && self.has_room_in_domain(*member, holders))
+        let is_candidate = move |&member: &ServerId| {
+            !holders.contains(&member) && is_included(member) && self.has_room_in_domain(member, holders)
+        };
+        let list_substitutes = move |substitution: &Substitution| {
+            let mut substitutes = HolderList::from_iter(substitution.substitutes.iter().copied().filter(is_candidate));
+            substitutes.sort_by_key(|&substitute| self.is_avoided(substitute));
+            let usable_count = substitutes.partition_point(|&substitute| !self.is_avoided(substitute));
+            let slot_count = substitution.regular_member_count.max(1);
+            // The offset varies by group which substitutes get one slot more than the others.
+            let offset = choose_index([self.members[0].0.into(), substitution.substitutes[0].0.into()], usable_count);
+            let rotation = (self.choose_first_slot(stripe) * usable_count + offset) / slot_count;
+            substitutes[..usable_count].rotate_left(rotation);
+            substitutes
+        };
+        let substitutes = self.substitution.iter().filter(|it| !it.substitutes.is_empty()).flat_map(list_substitutes);
+        self.rotate_regular_members(stripe).filter(is_candidate).chain(substitutes)
     }
 
     /// Returns a member that can take the place of one of the avoided `holders`, none of which will get a fragment.
@@ -135,20 +193,18 @@ impl GroupLayout {
     }
 
     pub(crate) fn rotate_regular_members(&self, stripe: StripeId) -> impl Iterator<Item = ServerId> + Clone {
-        let members = self.get_regular_members();
-        rotate_servers(members, choose_index([stripe.client, u64::from(stripe.sequence)], members.len()))
+        let (wrapped, leading) = self.get_regular_members().split_at(self.choose_first_slot(stripe));
+        leading.iter().chain(wrapped).copied()
+    }
+
+    fn choose_first_slot(&self, stripe: StripeId) -> usize {
+        choose_index([stripe.client, u64::from(stripe.sequence)], self.get_regular_members().len())
     }
 
     /// The regular members satisfy the limit together, so a stripe with fewer holders always has room for one of them.
     pub(crate) fn has_room_in_domain(&self, member: ServerId, holders: &[ServerId]) -> bool {
-        let Some(substitution) = &self.substitution else { return true };
-        let domain = substitution.domains.iter().find(|(server, _)| *server == member).map(|(_, domain)| domain);
-        let is_peer = |(server, other): &&(ServerId, ServerId)| Some(other) == domain && holders.contains(server);
-        substitution.domains.iter().filter(is_peer).count() < substitution.domain_holder_count_max
+        self.substitution
+            .as_ref()
+            .is_none_or(|it| it.domains.count_in_domain(holders, member) < it.domain_holder_count_max)
     }
-}
-
-fn rotate_servers(servers: &[ServerId], first_index: usize) -> impl Iterator<Item = ServerId> + Clone {
-    let (wrapped, leading) = servers.split_at(first_index);
-    leading.iter().chain(wrapped).copied()
 }

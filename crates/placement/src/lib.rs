@@ -3,7 +3,7 @@
 //! Each group has a preference list over all servers. It begins with the group's row in the map's placement table, or
 //! else with the row that the pool's creation gave it. The members are the first 18 servers on the list that are up, and
 //! the index replicas are the first four. A failure therefore replaces at most one member and one replica, and a backup
-//! succeeds a failed leader. The pool service keeps the table balanced with [`plan_table_change`].
+//! succeeds a failed leader. Up to 18 further servers are substitutes, to which a writer may move any fragment. The pool service keeps the table balanced with [`plan_table_change`].
 //!
 //! The groups of chunks and keys are part of the stored format. The index records the holders of stored data, so other
 //! layouts would keep it readable, but move it. `tests/golden.rs` fails if either changes.
@@ -23,13 +23,14 @@ mod rebalancing;
 mod shares;
 mod slow_servers;
 mod spares;
+mod substitutes;
 
 use std::sync::{Arc, OnceLock};
 
 use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, StripeId};
 
 use crate::hash::{choose_index, hash_bytes, hash_words};
-pub use crate::holders::{FragmentState, HolderPlan};
+pub use crate::holders::{FragmentState, HolderPlan, SubstitutePolicy};
 pub use crate::home::{HomeCounts, HomePlacement};
 pub use crate::layout::GroupLayout;
 use crate::preferences::PreferenceTable;
@@ -156,6 +157,31 @@ impl Placement {
     pub fn count_members_per_domain(&self, group: GroupId) -> usize {
         let members = self.find_layout(group).map(|_| self.get_table().list_slot_servers(group, &self.map));
         self.get_table().get_domains().count_in_largest_domain(&members.unwrap_or_default())
+    }
+
+    /// Returns whether a substitute of `group` holds over half as many fragments as a regular member would, or less if it
+    /// has a lower weight. A server that has lost its slot holds all. `holder_lists` are the group's, with their stripe counts.
+    pub fn has_overloaded_substitute<'a>(
+        &self,
+        group: GroupId,
+        holder_lists: impl IntoIterator<Item = (&'a [ServerId], u64)>,
+    ) -> bool {
+        let layout = self.get_layout(group);
+        if layout.get_substitutes().is_empty() {
+            return false;
+        }
+        let mut fragment_counts = vec![0; self.map.servers.len()];
+        for (holders, stripe_count) in holder_lists {
+            for holder in holders {
+                fragment_counts.get_mut(holder.0 as usize).into_iter().for_each(|count| *count += stripe_count);
+            }
+        }
+        let (get_weight, members) = (|server| self.map.get_weight(server).to_number(), layout.get_regular_members());
+        let mean_weight = members.iter().copied().map(get_weight).sum::<f64>() / members.len() as f64;
+        let fragment_count_max = fragment_counts.iter().sum::<u64>() as f64 / members.len() as f64 / 2.0;
+        layout.get_substitutes().iter().any(|&server| {
+            fragment_counts[server.0 as usize] as f64 > fragment_count_max * (get_weight(server) / mean_weight).min(1.0)
+        })
     }
 
     /// Returns whether the table has yet to restore the tolerance of a fault domain's loss, which the pool has had.

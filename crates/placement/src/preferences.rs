@@ -14,8 +14,9 @@ use crate::extension::ExtensionState;
 use crate::initial::Ring;
 use crate::layout::GroupLayout;
 use crate::shares::TOLERANT_DOMAIN_LIMIT;
-use crate::slow_servers::{add_substitutes, choose_replicas};
+use crate::slow_servers::choose_replicas;
 use crate::spares::{SpareList, choose_first_spares};
+use crate::substitutes::{SubstituteOrder, add_substitutes, choose_substitutes};
 
 /// The last lists of an extended pool without a table in this process. The replay of a large extension takes tens of milliseconds, and
 /// most new maps have the same table or one with a few more servers. The cache changes no result.
@@ -24,7 +25,7 @@ static LAST_EXTENDED_TABLE: Mutex<Option<Arc<PreferenceTable>>> = Mutex::new(Non
 /// The preference lists. They do not depend on the servers' states.
 #[derive(Debug)]
 pub(crate) struct PreferenceTable {
-    domains: FaultDomains,
+    domains: Arc<FaultDomains>,
     /// The servers in the order in which they become spares. Those from `ring_server_count` on follow them.
     ring: Ring,
     ring_server_count: usize,
@@ -37,6 +38,7 @@ pub(crate) struct PreferenceTable {
     extension: Option<ExtensionState>,
     /// Per group. A pool whose servers are all up never computes them.
     first_spares: OnceLock<Vec<SpareList>>,
+    substitute_order: OnceLock<SubstituteOrder>,
 }
 
 /// A [`TableRow`] that borrows its lists.
@@ -61,7 +63,7 @@ impl RowView<'_> {
 
 impl PreferenceTable {
     pub(crate) fn get_or_compute(map: &PoolMap) -> Arc<Self> {
-        let (domains, group_count) = (FaultDomains::new(map), usize::from(map.parameters.group_count));
+        let (domains, group_count) = (Arc::new(FaultDomains::new(map)), usize::from(map.parameters.group_count));
         let initial_server_count = map.servers.len().min(map.parameters.initial_server_count as usize);
         let ring = Ring::new(&domains, initial_server_count);
         if let Some(table) = &map.table {
@@ -83,6 +85,7 @@ impl PreferenceTable {
                 domain_member_count_max: table.get_domain_limits().member_count_max.into(),
                 extension: None,
                 first_spares: OnceLock::new(),
+                substitute_order: OnceLock::new(),
             });
         }
         // Added servers change no list before they start, so no data moves twice.
@@ -98,6 +101,7 @@ impl PreferenceTable {
                 table: None,
                 extension: None,
                 first_spares: OnceLock::new(),
+                substitute_order: OnceLock::new(),
             });
         }
         // The lock is never waited for, because a forked process can inherit it in the locked state.
@@ -128,6 +132,7 @@ impl PreferenceTable {
             domain_member_count_max: state.get_domain_member_count_max(),
             extension: Some(state),
             first_spares: OnceLock::new(),
+            substitute_order: OnceLock::new(),
         });
         if let Ok(mut cached_table) = LAST_EXTENDED_TABLE.try_lock() {
             *cached_table = Some(table.clone());
@@ -171,7 +176,9 @@ impl PreferenceTable {
         let spares = members.iter().copied().filter(|member| !row.members.contains(member));
         let ranked = row.iter_ranked_members().chain(spares).filter(is_up).collect();
         let mut layout = GroupLayout::new(members, choose_replicas(map, ranked));
-        add_substitutes(&mut layout, map, &self.domains, self.iter_spares(group, &[]));
+        let order = self.substitute_order.get_or_init(|| SubstituteOrder::new(&self.domains));
+        let substitutes = choose_substitutes(map, &self.domains, row.members, order.iter_servers(group));
+        add_substitutes(&mut layout, map, &self.domains, substitutes, self.iter_spares(group, &[]));
         layout
     }
 

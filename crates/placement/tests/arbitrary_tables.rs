@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use common::{compute_layouts, create_map};
+use common::{compute_regular_layouts, create_map};
 use epochstore_placement::{Placement, create_first_table, plan_table_change};
 use epochstore_protocol::{GroupId, Incarnation, PoolMap, ServerEntry, ServerId, ServerState, mix_bits};
 
@@ -68,7 +68,7 @@ fn is_widest_tolerant_group(map: &PoolMap, members: &[ServerId]) -> bool {
 fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, label: &str) -> bool {
     let is_ready = |group: GroupId| ready_mask >> (group.0 % 64) & 1 == 1;
     let Some(change) = plan_table_change(map, |server| is_assigned(map, server), is_ready) else { return false };
-    let old_layouts = compute_layouts(map);
+    let old_layouts = compute_regular_layouts(map);
     let had_tolerance = tolerates_domain_failure(map);
     Arc::make_mut(map).change_table(&change).unwrap();
     let has_unstarted_server = map.servers.iter().any(|entry| !entry.has_started());
@@ -79,7 +79,7 @@ fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, l
         !had_tolerance || may_need_spares || tolerates_domain_failure(map),
         "{label}: a domain's loss is not survived"
     );
-    for (group, (old, new)) in (0..).map(GroupId).zip(old_layouts.iter().zip(compute_layouts(map))) {
+    for (group, (old, new)) in (0..).map(GroupId).zip(old_layouts.iter().zip(compute_regular_layouts(map))) {
         let added_count = new.replicas.iter().filter(|replica| !old.replicas.contains(replica)).count();
         // A group stays narrow rather than use a server that an incomplete extension would make the third of its domain.
         let is_valid = BTreeSet::from_iter(&new.members).len() == new.members.len()

@@ -40,7 +40,7 @@ fn a_stop_changes_no_other_member_and_new_stripes_keep_their_spread() {
                 let holders = Vec::from_iter(stopped.choose_holders(stripe, 18));
                 assert_eq!(BTreeSet::from_iter(&holders).len(), stopped.get_stripe_width_max());
                 assert!(holders.iter().all(|holder| others.contains(holder)));
-                assert!(count_domain_max(&holders) <= count_domain_max(&healthy.members));
+                assert!(count_domain_max(&holders) <= count_domain_max(healthy.get_regular_members()));
             }
         }
         let map = Arc::new(map);

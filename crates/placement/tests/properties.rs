@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use common::{compute_layouts, create_map};
+use common::{compute_regular_layouts, create_map};
 use epochstore_placement::{GroupLayout, Placement, get_array_spread, locate_chunk, make_array_object};
 use epochstore_protocol::{
     ContainerId, Generation, GroupId, Incarnation, ObjectId, PoolMap, ServerId, ServerState, StripeId,
@@ -41,7 +41,7 @@ fn count_domain_max(servers: &[ServerId], domain_count: usize) -> usize {
 #[test]
 fn every_role_is_exactly_balanced() {
     for (server_count, domain_count) in SERVER_COUNTS.into_iter().flat_map(|count| [0, 3, 32].map(|d| (count, d))) {
-        let layouts = compute_layouts(&create_map(server_count, server_count, domain_count));
+        let layouts = compute_regular_layouts(&create_map(server_count, server_count, domain_count));
         for layout in &layouts {
             assert_eq!(layout.members.iter().collect::<BTreeSet<_>>().len(), server_count.min(18));
             assert_eq!(layout.replicas, layout.members[..4]);
@@ -55,7 +55,7 @@ fn every_role_is_exactly_balanced() {
 #[test]
 fn runs_of_consecutive_groups_are_balanced() {
     for server_count in SERVER_COUNTS {
-        let layouts = compute_layouts(&create_map(server_count, server_count, 0));
+        let layouts = compute_regular_layouts(&create_map(server_count, server_count, 0));
         let runs = [3, 17, 64, 100].into_iter().flat_map(|length| layouts.windows(length).step_by(7));
         let spread = runs.map(|run| get_spread(&count_slots(run, server_count, MEMBERS))).max().unwrap();
         println!("server_count={server_count} run_spread={spread}");
@@ -66,7 +66,7 @@ fn runs_of_consecutive_groups_are_balanced() {
 #[test]
 fn a_server_has_many_peers() {
     for (server_count, domain_count, expected_min) in [(36, 0, 34), (512, 18, 200), (1000, 0, 220), (1000, 500, 220)] {
-        let layouts = compute_layouts(&create_map(server_count, server_count, domain_count));
+        let layouts = compute_regular_layouts(&create_map(server_count, server_count, domain_count));
         for server in (0..server_count as u32).step_by(11).map(ServerId) {
             let groups = layouts.iter().filter(|layout| layout.members.contains(&server));
             let peer_count = groups.flat_map(MEMBERS).collect::<BTreeSet<_>>().len() - 1;
@@ -79,11 +79,11 @@ fn a_server_has_many_peers() {
 fn members_spread_over_fault_domains_also_after_a_failure() {
     for (server_count, domain_count) in [(36, 3), (36, 9), (36, 18), (512, 32), (1000, 10)] {
         let mut map = create_map(server_count, server_count, domain_count);
-        for layout in compute_layouts(&map) {
+        for layout in compute_regular_layouts(&map) {
             assert!(count_domain_max(&layout.replicas, domain_count) <= 2);
         }
         map.servers[7].state = ServerState::Down;
-        for layout in compute_layouts(&map) {
+        for layout in compute_regular_layouts(&map) {
             assert_eq!(layout.members.len(), 18);
             assert!(count_domain_max(&layout.members, domain_count) <= 18usize.div_ceil(domain_count));
         }
@@ -95,10 +95,10 @@ fn each_failure_replaces_only_the_failed_server() {
     for (initial_count, server_count, domain_count) in [(5, 5, 0), (20, 20, 0), (36, 36, 9), (10, 40, 4), (512, 512, 0)]
     {
         let mut map = create_map(initial_count, server_count, domain_count);
-        let mut before = compute_layouts(&map);
+        let mut before = compute_regular_layouts(&map);
         for failed in (0..server_count.min(40)).map(|index| ServerId((index * 7 % server_count) as u32)) {
             map.servers[failed.0 as usize].state = ServerState::Down;
-            let after = compute_layouts(&map);
+            let after = compute_regular_layouts(&map);
             let up_count = map.servers.iter().filter(|entry| entry.state == ServerState::Up).count();
             for (old, new) in before.iter().zip(&after) {
                 assert_eq!(new.members.len(), up_count.min(18));
@@ -117,9 +117,9 @@ fn each_failure_replaces_only_the_failed_server() {
 fn replacements_spread_evenly() {
     for (server_count, added_count_max) in [(20, 7), (36, 5), (512, 2), (1000, 2)] {
         let mut map = create_map(server_count, server_count, 0);
-        let before = count_slots(&compute_layouts(&map), server_count, MEMBERS)[0];
+        let before = count_slots(&compute_regular_layouts(&map), server_count, MEMBERS)[0];
         map.servers[3].state = ServerState::Down;
-        let after = count_slots(&compute_layouts(&map), server_count, MEMBERS).into_iter().max().unwrap();
+        let after = count_slots(&compute_regular_layouts(&map), server_count, MEMBERS).into_iter().max().unwrap();
         println!("server_count={server_count} slots_before={before} slots_after_max={after}");
         assert!(after - before <= added_count_max, "server_count={server_count} before={before} after={after}");
     }
@@ -134,10 +134,10 @@ fn count_moves(before: &[GroupLayout], after: &[GroupLayout], role: Role, is_cou
 #[test]
 fn each_added_server_balances_every_role_and_moves_little_more_than_its_share() {
     for (initial_count, final_count) in [(5, 40), (18, 24), (36, 72), (1000, 1003)] {
-        let mut before = compute_layouts(&create_map(initial_count, initial_count, 0));
+        let mut before = compute_regular_layouts(&create_map(initial_count, initial_count, 0));
         for server_count in initial_count + 1..=final_count {
             let mut map = create_map(initial_count, server_count, 0);
-            let after = compute_layouts(&map);
+            let after = compute_regular_layouts(&map);
             // A leadership that passes between two replicas moves no data.
             for (role, other_move_count_max) in [(MEMBERS, 2), (REPLICAS, 4), (LEADER, 10)] {
                 let counts = count_slots(&after, server_count, role);
@@ -150,7 +150,7 @@ fn each_added_server_balances_every_role_and_moves_little_more_than_its_share() 
             }
             let added = &mut map.servers[server_count - 1];
             (added.state, added.incarnation) = (ServerState::Down, Incarnation::default());
-            assert!(compute_layouts(&map) == before, "a server that has not started has changed a layout");
+            assert!(compute_regular_layouts(&map) == before, "a server that has not started has changed a layout");
             before = after;
         }
     }
@@ -185,9 +185,9 @@ fn an_extended_pool_has_the_balance_and_the_domain_spread_of_a_new_one() {
         .map(|(initial_count, count, domain_count)| (initial_count, (0..count).map(|i| i % domain_count).collect()));
     for (initial_count, domains) in new_domains.into_iter().chain(larger_domains).chain(alternating) {
         let case = format!("initial_count={initial_count} domains={domains:?}");
-        let initial = compute_layouts(&create_map_with_domains(initial_count, &domains[..initial_count]));
-        let extended = compute_layouts(&create_map_with_domains(initial_count, &domains));
-        let new = compute_layouts(&create_map_with_domains(domains.len(), &domains));
+        let initial = compute_regular_layouts(&create_map_with_domains(initial_count, &domains[..initial_count]));
+        let extended = compute_regular_layouts(&create_map_with_domains(initial_count, &domains));
+        let new = compute_regular_layouts(&create_map_with_domains(domains.len(), &domains));
         for (role, other_move_percent_max) in [(MEMBERS, 5), (REPLICAS, 25)] {
             let [actual, expected] = [&extended, &new].map(|it| count_list_domain_max(it.iter().map(role), &domains));
             assert!(actual <= expected, "{case}");
@@ -211,7 +211,7 @@ fn an_extended_pool_has_the_balance_and_the_domain_spread_of_a_new_one() {
 #[test]
 fn an_uneven_extension_keeps_the_tolerance_of_a_domain_failure() {
     let domains: Vec<_> = (0..36).map(|index| index / 4).chain([0; 8]).collect();
-    let layouts = compute_layouts(&create_map_with_domains(36, &domains));
+    let layouts = compute_regular_layouts(&create_map_with_domains(36, &domains));
     assert_eq!(count_list_domain_max(layouts.iter().map(MEMBERS), &domains), 2);
     let expected_counts: Vec<_> = domains.iter().map(|&domain| if domain == 0 { 12 } else { 36 }).collect();
     assert_eq!(count_slots(&layouts, domains.len(), MEMBERS), expected_counts);
@@ -227,11 +227,11 @@ fn layouts_do_not_depend_on_the_maps_that_the_process_has_seen() {
     }
     let maps = [&maps[..], &[starting_map]].concat();
     for map in &maps {
-        compute_layouts(&create_map(5, 6, 0));
-        let expected = compute_layouts(map);
+        compute_regular_layouts(&create_map(5, 6, 0));
+        let expected = compute_regular_layouts(map);
         for previous_map in &maps {
-            compute_layouts(previous_map);
-            assert!(compute_layouts(map) == expected);
+            compute_regular_layouts(previous_map);
+            assert!(compute_regular_layouts(map) == expected);
         }
     }
 }
@@ -243,7 +243,7 @@ fn tolerated_domain_failures_match_an_exhaustive_search() {
     {
         let map = create_map(initial_count, server_count, domain_count);
         let placement = Placement::new(Arc::new(map.clone()));
-        for layout in compute_layouts(&map) {
+        for layout in compute_regular_layouts(&map) {
             let is_tolerated = |failed: &[usize]| {
                 layout.members.iter().filter(|server| failed.contains(&(server.0 as usize % domain_count))).count() <= 2
             };
@@ -261,7 +261,7 @@ fn replicated_groups_match_the_layouts() {
     for down_count in [0, 3, 33, 40] {
         let mut map = create_map(36, 40, 0);
         map.servers.iter_mut().take(down_count).for_each(|entry| entry.state = ServerState::Down);
-        let layouts = compute_layouts(&map);
+        let layouts = compute_regular_layouts(&map);
         let placement = Placement::new(Arc::new(map));
         for server in (0..41).map(ServerId) {
             let groups = (0..).map(GroupId).zip(&layouts).filter(|(_, layout)| layout.replicas.contains(&server));
@@ -273,7 +273,7 @@ fn replicated_groups_match_the_layouts() {
 #[test]
 fn degenerate_maps_have_valid_layouts() {
     for (initial_count, server_count) in [(0, 0), (5, 0), (0, 25), (1, 1), (3, 20), (30, 10)] {
-        for layout in compute_layouts(&create_map(initial_count, server_count, 2)) {
+        for layout in compute_regular_layouts(&create_map(initial_count, server_count, 2)) {
             assert_eq!(layout.members.len(), server_count.min(18));
         }
     }
@@ -281,7 +281,7 @@ fn degenerate_maps_have_valid_layouts() {
 
 #[test]
 fn narrow_stripes_load_members_evenly() {
-    let layout = compute_layouts(&create_map(18, 18, 0)).remove(0);
+    let layout = compute_regular_layouts(&create_map(18, 18, 0)).remove(0);
     let mut counts = [0; 18];
     for sequence in 0..18_000 {
         let stripe = StripeId { generation: Generation(1), client: 5, sequence };
@@ -314,7 +314,7 @@ fn a_group_outside_the_map_has_no_layout() {
 fn the_arrays_of_a_container_share_few_groups_that_load_all_servers_equally() {
     for (server_count, expected_spread) in [(5, 20), (18, 18), (36, 36), (63, 63), (512, 512)] {
         let map = create_map(server_count, server_count, 0);
-        let (group_count, layouts) = (map.parameters.group_count, compute_layouts(&map));
+        let (group_count, layouts) = (map.parameters.group_count, compute_regular_layouts(&map));
         for container in (1..5).map(ContainerId) {
             let mut groups = std::collections::BTreeSet::new();
             for object in [0, 1 << 70, u128::MAX].map(|number| make_array_object(&map, number)) {

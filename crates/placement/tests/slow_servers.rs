@@ -45,14 +45,14 @@ fn substitutes_and_replacements_keep_the_spread_over_fault_domains() {
         let healthy_layouts = compute_layouts(&map);
         [3, 4].into_iter().for_each(|index| map.servers[index].state = ServerState::Slow);
         for (layout, healthy) in compute_layouts(&map).iter().zip(&healthy_layouts) {
-            assert!(layout.get_stripe_width_max() >= healthy.members.len() - 2);
+            assert!(layout.get_stripe_width_max() >= healthy.get_regular_members().len() - 2);
             for width in [3, 7, 18] {
                 for (stripe, mut holders) in iter_stripes(layout, width).take(20) {
                     assert_eq!(holders.len(), width.min(layout.get_stripe_width_max()));
                     assert!(holders.iter().all(|&holder| !map.is_slow(holder)));
-                    assert!(count_domain_max(&holders) <= count_domain_max(&healthy.members));
+                    assert!(count_domain_max(&holders) <= count_domain_max(healthy.get_regular_members()));
                     holders[0] = layout.choose_replacement(stripe, &holders[1..]).unwrap();
-                    assert!(count_domain_max(&holders) <= count_domain_max(&healthy.members));
+                    assert!(count_domain_max(&holders) <= count_domain_max(healthy.get_regular_members()));
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{compute_layouts, create_map};
+use common::{compute_regular_layouts, create_map};
 use epochstore_protocol::ServerState;
 
 #[test]
@@ -18,7 +18,7 @@ fn busiest_server_has_at_most_one_slot_above_the_mean_after_a_fault_domain_fails
                 .skip(failed_unit)
                 .step_by(unit_count)
                 .for_each(|entry| entry.state = ServerState::Down);
-            compute_layouts(&map)
+            compute_regular_layouts(&map)
                 .iter()
                 .flat_map(|layout| &layout.members)
                 .for_each(|member| loads[member.0 as usize] += 1);

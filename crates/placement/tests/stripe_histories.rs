@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use common::{compute_layouts, create_map};
+use epochstore_placement::SubstitutePolicy::{Keep, Vacate};
 use epochstore_placement::{FragmentState, Placement, create_first_table, list_reinstated_servers, plan_table_change};
 use epochstore_protocol::ServerState::{Down, Draining, Recovered, Slow, Up};
 use epochstore_protocol::{
@@ -24,6 +25,8 @@ struct Stripe {
 struct Pool {
     map: PoolMap,
     stripes: Vec<Stripe>,
+    /// How many fragments of each new stripe its writer moves. With none, rebuild always vacates the substitutes.
+    writer_move_count: u64,
 }
 
 fn get_fragment_state(map: &PoolMap, holder: ServerId) -> FragmentState {
@@ -44,7 +47,7 @@ impl Pool {
         let mut map = create_map(rack_count * rack_size, rack_count * rack_size, rack_count);
         map.parameters.group_count = map.servers.len() as u16;
         map.change_table(&create_first_table(&map)).unwrap();
-        Self { map, stripes: Vec::new() }
+        Self { map, stripes: Vec::new(), writer_move_count: 0 }
     }
 
     fn list_servers(&self, is_listed: impl Fn(&ServerEntry) -> bool) -> Vec<ServerId> {
@@ -99,8 +102,19 @@ impl Pool {
             let sequence = self.stripes.len() as u32;
             let id = StripeId { generation: Generation(1), client: 2, sequence };
             let width = [18, 18, 17, 10, 3][mix_bits(sequence.into()) as usize % 5];
-            let holders = Vec::from_iter(layout.choose_holders(id, width));
-            assert!(!layout.has_misplaced_fragment(&holders, |_| FragmentState::Stored), "{holders:?} in {layout:?}");
+            let mut holders = Vec::from_iter(layout.choose_holders(id, width));
+            assert!(
+                !layout.has_misplaced_fragment(Vacate, &holders, |_| FragmentState::Stored),
+                "{holders:?} in {layout:?}"
+            );
+            for move_index in 0..self.writer_move_count {
+                let index = mix_bits(u64::from(sequence) << 8 | move_index) as usize % holders.len();
+                holders[index] = layout.choose_alternative(id, &holders, index, |_| false).unwrap_or(holders[index]);
+            }
+            assert!(
+                !layout.has_misplaced_fragment(Keep, &holders, |_| FragmentState::Stored),
+                "{holders:?} in {layout:?}"
+            );
             self.stripes.push(Stripe { group, id, holders });
         }
     }
@@ -108,21 +122,22 @@ impl Pool {
     /// Returns the count of the stripes that have moved. Each needs one plan, and `status` agrees with that.
     fn rebuild_stripes(&mut self) -> usize {
         let (map, layouts, mut moved_count) = (&self.map, compute_layouts(&self.map), 0);
+        let policy = if self.writer_move_count == 0 { Vacate } else { Keep };
         for Stripe { group, id, holders } in &mut self.stripes {
             let layout = &layouts[usize::from(group.0)];
             let states = Vec::from_iter(holders.iter().map(|&holder| get_fragment_state(map, holder)));
-            let plan = layout.plan_holders(*id, holders, |index| states[index]);
+            let plan = layout.plan_holders_under(policy, *id, holders, |index| states[index]);
             let is_moved = !plan.iter().copied().eq(holders.iter().copied().map(Some));
             assert!(
                 states.contains(&FragmentState::Missing)
-                    || is_moved == layout.has_misplaced_fragment(holders, |index| states[index])
+                    || is_moved == layout.has_misplaced_fragment(policy, holders, |index| states[index])
             );
             assert!((0..plan.len()).all(|it| plan[it].is_none_or(|new| new == holders[it] || !holders.contains(&new))));
             let planned = plan.iter().copied().collect::<Option<Vec<_>>>();
             *holders = planned.unwrap_or_else(|| layout.choose_holders(*id, holders.len()).collect());
             moved_count += usize::from(is_moved);
             assert_eq!(BTreeSet::from_iter(&*holders).len(), holders.len());
-            assert!(!layout.has_misplaced_fragment(holders, |index| get_fragment_state(map, holders[index])));
+            assert!(!layout.has_misplaced_fragment(policy, holders, |index| get_fragment_state(map, holders[index])));
         }
         moved_count
     }
@@ -200,11 +215,12 @@ impl Pool {
 fn stripes_survive_a_rack_whenever_the_servers_allow_it() {
     let factor: u64 = std::env::var("EPOCHSTORE_HISTORY_FACTOR").map_or(1, |text| text.parse().unwrap());
     let shapes = [(8, 2), (9, 2), (9, 3), (9, 5), (10, 3), (18, 2)];
-    for seed in 0..12 * factor {
+    for seed in 0..24 * factor {
         let mut numbers = (seed << 32..).map(mix_bits);
         let mut draw_number = |bound: usize| numbers.next().unwrap() as usize % bound;
         let (rack_count, rack_size) = shapes[seed as usize % shapes.len()];
         let mut pool = Pool::new(rack_count, rack_size);
+        pool.writer_move_count = seed / 12 % 2 * 3;
         for event in 0..16 {
             pool.apply_event(&mut draw_number);
             assert!(!Placement::new(Arc::new(pool.map.clone())).is_domain_tolerance_missing());

@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use common::{compute_layouts, create_map};
+use common::{compute_regular_layouts, create_map};
 use epochstore_placement::{GroupLayout, Placement, create_first_table, plan_table_change};
 use epochstore_protocol::{
     GroupId, MapVersion, PoolMap, ServerEntry, ServerId, ServerState, TableChange, Weight, decode, encode, mix_bits,
@@ -84,14 +84,14 @@ impl Pool {
     /// Applies changes until none is needed, and checks what each does to the index replicas.
     fn balance_table(&mut self) {
         let has_down_server = !self.list_servers(|entry| entry.state == ServerState::Down).is_empty();
-        let mut before = compute_layouts(&self.map);
+        let mut before = compute_regular_layouts(&self.map);
         for change_count in 0.. {
             let change = self.plan_change(|_| true);
             self.change_count_max = self.change_count_max.max(change_count);
             let Some(change) = change else { break };
             assert!(change_count < 30, "the changes do not end");
             Arc::make_mut(&mut self.map).change_table(&change).unwrap();
-            let after = compute_layouts(&self.map);
+            let after = compute_regular_layouts(&self.map);
             for (old, new) in before.iter().zip(&after) {
                 assert_eq!(BTreeSet::from_iter(&new.members).len(), old.members.len());
                 // A backup that has the slot of a down replica can change in addition.
@@ -107,7 +107,7 @@ impl Pool {
 
     /// Returns the highest load over its share, among the servers that have more than one slot above that share.
     fn compute_excess(&self, get_servers: fn(&GroupLayout) -> &[ServerId]) -> f64 {
-        let (layouts, servers) = (compute_layouts(&self.map), self.list_servers(|entry| entry.state.is_up()));
+        let (layouts, servers) = (compute_regular_layouts(&self.map), self.list_servers(|entry| entry.state.is_up()));
         let mut loads = vec![0.0; self.map.servers.len()];
         layouts.iter().flat_map(get_servers).for_each(|server| loads[server.0 as usize] += 1.0);
         let weights = Vec::from_iter(servers.iter().map(|&server| self.map.get_weight(server).to_number()));
@@ -123,7 +123,7 @@ impl Pool {
 
     fn count_tolerated_domain_failures(&self) -> usize {
         let placement = self.get_placement();
-        let layouts = compute_layouts(&self.map).into_iter();
+        let layouts = compute_regular_layouts(&self.map).into_iter();
         layouts.map(|layout| placement.count_tolerated_domain_failures(layout.members, 2)).min().unwrap()
     }
 }
@@ -136,9 +136,9 @@ fn the_first_table_keeps_the_layouts_of_any_earlier_pool() {
         for states in [[Up, Up], [Down, Up], [Excluded, Down], [Draining, Excluded], [Down, Down], [Returning, Down]] {
             let mut map = create_map(initial_count, server_count, domain_count);
             (map.servers[2].state, map.servers[server_count - 1].state) = states.into();
-            let expected = compute_layouts(&map);
+            let expected = compute_regular_layouts(&map);
             map.change_table(&create_first_table(&map)).unwrap();
-            assert!(compute_layouts(&map) == expected, "server_count={server_count} states={states:?}");
+            assert!(compute_regular_layouts(&map) == expected, "server_count={server_count} states={states:?}");
         }
     }
 }
@@ -158,9 +158,12 @@ fn a_balanced_pool_of_an_earlier_format_moves_nothing() {
         let mut pool = Pool::new(initial_count, domain_count);
         pool.map = Arc::new(create_map(initial_count, server_count, domain_count));
         pool.client_map = PoolMap::clone(&pool.map);
-        let expected = compute_layouts(&pool.map);
+        let expected = compute_regular_layouts(&pool.map);
         pool.balance_table();
-        assert!(pool.map.table.is_some() && compute_layouts(&pool.map) == expected, "server_count={server_count}");
+        assert!(
+            pool.map.table.is_some() && compute_regular_layouts(&pool.map) == expected,
+            "server_count={server_count}"
+        );
     }
 }
 
@@ -170,7 +173,7 @@ fn replacing_every_rack_moves_few_slots_and_keeps_the_balance_and_the_tolerance(
         let mut pool = Pool::new(rack_count * rack_size, rack_count);
         for rack in 0..rack_count {
             for is_drain in [false, true] {
-                let before = compute_layouts(&pool.map);
+                let before = compute_regular_layouts(&pool.map);
                 let old_counts = pool.get_placement().compute_balance().group_counts;
                 match is_drain {
                     false => _ = pool.add_servers(new_rack_size, &format!("new-{rack}"), weight),
@@ -181,7 +184,7 @@ fn replacing_every_rack_moves_few_slots_and_keeps_the_balance_and_the_tolerance(
                 assert!(!balance.is_excessive && pool.count_tolerated_domain_failures() > 0, "{balance:?}");
                 let losses = old_counts.iter().zip(&balance.group_counts).map(|(old, new)| old.saturating_sub(*new));
                 let (needed_count, move_count) =
-                    (losses.sum::<usize>(), count_moves(&before, &compute_layouts(&pool.map)));
+                    (losses.sum::<usize>(), count_moves(&before, &compute_regular_layouts(&pool.map)));
                 assert!(move_count * 100 <= needed_count * 105, "needed_count={needed_count} move_count={move_count}");
             }
         }
@@ -191,15 +194,15 @@ fn replacing_every_rack_moves_few_slots_and_keeps_the_balance_and_the_tolerance(
 #[test]
 fn a_down_server_keeps_its_slots_while_balanced_spares_have_them() {
     let mut pool = Pool::new(72, 18);
-    let (healthy, servers) = (compute_layouts(&pool.map), pool.list_domain(ServerId(0)));
+    let (healthy, servers) = (compute_regular_layouts(&pool.map), pool.list_domain(ServerId(0)));
     pool.set_state(&servers[..3], ServerState::Down);
     assert_eq!(pool.get_placement().compute_balance().group_counts[servers[3].0 as usize], 72);
     pool.balance_table();
     assert!(!pool.get_placement().compute_balance().is_excessive);
     assert_eq!(pool.count_tolerated_domain_failures(), 1);
-    assert_eq!(count_moves(&healthy, &compute_layouts(&pool.map)), 3 * 18);
+    assert_eq!(count_moves(&healthy, &compute_regular_layouts(&pool.map)), 3 * 18);
     pool.set_state(&servers[..3], ServerState::Up);
-    assert!(compute_layouts(&pool.map) == healthy);
+    assert!(compute_regular_layouts(&pool.map) == healthy);
     assert_eq!(pool.plan_change(|_| true), None);
 }
 
@@ -220,11 +223,11 @@ fn the_tolerance_of_a_domain_failure_outranks_the_balance() {
 fn a_group_that_is_not_ready_keeps_its_index_replicas() {
     let mut pool = Pool::new(20, 0);
     pool.add_servers(20, "", "4");
-    let before = compute_layouts(&pool.map);
+    let before = compute_regular_layouts(&pool.map);
     while let Some(change) = pool.plan_change(|group| group.0 % 2 == 0) {
         pool.edit_map().change_table(&change).unwrap();
     }
-    for (group, (old, new)) in before.iter().zip(compute_layouts(&pool.map)).enumerate() {
+    for (group, (old, new)) in before.iter().zip(compute_regular_layouts(&pool.map)).enumerate() {
         assert!(group % 2 == 0 || old.replicas == new.replicas);
     }
     assert!(pool.compute_excess(|layout| &layout.replicas) > 1.05);

@@ -178,6 +178,8 @@ pub enum FragmentRequest {
     Repair(Box<RepairOrder>),
     /// Has `FindMissing` report the holder's copy until it is stored again. Answered by `Response::Done` once that is durable.
     RecordDamage(FragmentId),
+    /// Has the holder search the scope for garbage soon, because some of its copies move. Answered by `Response::Done`.
+    ScheduleSweep,
 }
 
 impl FragmentRequest {

@@ -58,6 +58,10 @@ impl DataPlane {
                 self.maintenance.handle_deleted_copies();
                 responder.send(Ok(Response::Done));
             }
+            FragmentRequest::ScheduleSweep => {
+                self.maintenance.handle_sweep_request(scope);
+                responder.send(Ok(Response::Done));
+            }
             FragmentRequest::Repair(order) => {
                 self.maintenance.handle_repair_order(scope, order, |reply| responder.send(reply.map(Response::Repair)));
             }

@@ -96,6 +96,7 @@ fn classify_fragment_request(scope: StripeScope, request: &FragmentRequest) -> (
         FragmentRequest::Delete(_) => ("deleting fragments", Right::Serve),
         FragmentRequest::Repair(_) => ("ordering a repair", Right::Serve),
         FragmentRequest::RecordDamage(_) => ("recording damage", Right::Serve),
+        FragmentRequest::ScheduleSweep => ("scheduling a sweep", Right::Serve),
         FragmentRequest::FindMissing(_) => ("checking an inventory", Right::Serve),
     }
 }

@@ -34,6 +34,8 @@ pub(super) struct RetentionSchedule {
     stepping_containers: BTreeSet<ContainerId>,
     archive_cursors: BTreeMap<ContainerId, ArchiveCursor>,
     is_drop_pending: bool,
+    /// Whether stripes have been added since the last check.
+    has_new_stripes: bool,
 }
 
 impl RetentionSchedule {
@@ -73,6 +75,7 @@ impl Leader {
         let (schedule, intents) = (&mut self.retention, &self.replica.state.intents);
         match entry {
             Entry::Commit { part, .. } | Entry::Prepare { part, .. } => {
+                schedule.has_new_stripes |= !part.update.get_stripes().is_empty();
                 schedule.activate_containers([part.update.get_container()])
             }
             Entry::Resolve { id, .. } => schedule.activate_containers(intents.get(id).map(|intent| intent.container)),
@@ -101,8 +104,10 @@ impl Leader {
             let list = ContainerList { version: catalog.version, last_container: catalog.last_container, existing };
             self.append_entry(Entry::DropContainers(list), Waiter::DroppedContainers, context);
         }
-        // A commit or a swap can take the waste over its budget without any retention step.
-        if containers.iter().any(|container| self.replica.state.index.has_rewrite_work(*container)) {
+        // A commit or a swap can take the waste over its budget without any retention step, and a new stripe can be misplaced.
+        if std::mem::take(&mut self.retention.has_new_stripes)
+            || containers.iter().any(|container| self.replica.state.index.has_rewrite_work(*container))
+        {
             context.actions.push_back(Action::GroupChanged(self.group));
         }
         containers.retain(|container| self.advance_retention(*container, context));

@@ -29,3 +29,10 @@ pub fn compute_layouts(map: &PoolMap) -> Vec<GroupLayout> {
     let placement = Placement::new(Arc::new(map.clone()));
     (0..map.parameters.group_count).map(|group| placement.get_layout(GroupId(group)).clone()).collect()
 }
+
+/// Returns the layouts of all groups without their substitutes.
+#[allow(dead_code, reason = "not every test program uses it")]
+pub fn compute_regular_layouts(map: &PoolMap) -> Vec<GroupLayout> {
+    let layouts = compute_layouts(map).into_iter();
+    layouts.map(|layout| GroupLayout::new(layout.get_regular_members().to_vec(), layout.replicas)).collect()
+}

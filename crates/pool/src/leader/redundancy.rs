@@ -167,8 +167,8 @@ async fn can_new_stripes_survive(map: &Arc<PoolMap>, servers: &[ServerId]) -> Re
     let (placement, servers) = (Placement::new(map.clone()), servers.to_vec());
     run_computation(move || {
         (0..placement.get_map().parameters.group_count).all(|group| {
-            let members = placement.get_layout(GroupId(group)).members.iter();
-            members.filter(|member| servers.contains(member)).count() <= PARITY_COUNT_MIN
+            placement.get_layout(GroupId(group)).count_holders_max(|member| servers.contains(member))
+                <= PARITY_COUNT_MIN
         })
     })
     .await

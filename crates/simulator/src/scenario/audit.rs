@@ -5,6 +5,7 @@ use std::time::Duration;
 use epochstore_group::LeaderView;
 use epochstore_index::StripeCursor;
 use epochstore_maintenance::{RepairPlan, plan_repair};
+use epochstore_placement::SubstitutePolicy;
 use epochstore_protocol::{
     ContainerId, CopyId, FragmentId, GroupId, Query, QueryResult, ServerId, StripeLocation, StripeScope,
 };
@@ -34,7 +35,11 @@ fn list_stripes(view: LeaderView<'_>) -> Vec<(ContainerId, StripeLocation)> {
 pub(super) fn count_repairs(world: &World, group: GroupId, is_counted: impl Fn(&RepairPlan) -> bool) -> usize {
     let cluster = world.read_cluster();
     let stripes = cluster.get_recorded_view(group).map(list_stripes).unwrap_or_default();
-    stripes.iter().map(|(_, stripe)| plan_repair(&cluster.placement, group, stripe, &[])).filter(is_counted).count()
+    stripes
+        .iter()
+        .map(|(_, stripe)| plan_repair(&cluster.placement, group, SubstitutePolicy::Keep, stripe, &[]))
+        .filter(is_counted)
+        .count()
 }
 
 /// Checks that no group stores data of the container `name`.
@@ -88,8 +93,9 @@ pub(super) fn verify_convergence(world: &World) -> Result<(), String> {
         if !world.parameters.has_clock_skew && highest_time > cluster.get_unix_time() + TIME_LEAD_MAX {
             return Err(format!("a wrong wall clock has moved group {group} to time {highest_time:?}"));
         }
-        let is_misplaced =
-            |(_, stripe): &(_, _)| plan_repair(&cluster.placement, group, stripe, &[]) != RepairPlan::Healthy;
+        let is_misplaced = |(_, stripe): &(_, _)| {
+            plan_repair(&cluster.placement, group, SubstitutePolicy::Keep, stripe, &[]) != RepairPlan::Healthy
+        };
         if let Some(stripe) = list_stripes(view).into_iter().find(is_misplaced) {
             return Err(format!("{stripe:?} is not on the members of group {group}"));
         }

@@ -164,6 +164,10 @@ pub(super) async fn handle_fragment_request(
             Response::Repair(reply)
         }
         FragmentRequest::RecordDamage(_) => Response::Done,
+        FragmentRequest::ScheduleSweep => {
+            world.call_maintenance(holder, |maintenance| maintenance.handle_sweep_request(scope));
+            Response::Done
+        }
         FragmentRequest::FindMissing(mut fragments) => {
             fragments.retain(|&fragment| world.get_store(holder).get_bytes(scope, fragment).is_none());
             Response::Fragments(fragments)

@@ -50,7 +50,7 @@ pub(super) fn advance_table(world: &World) {
     world.get_cluster().update_pool(|pool, _| pool.change_table(change)).expect("the map is current");
     let after = world.read_cluster().placement.clone();
     for (old, new) in groups.into_iter().map(|group| (before.get_layout(group), after.get_layout(group))) {
-        if new.members.iter().any(|member| !old.members.contains(member)) {
+        if new.get_regular_members().iter().any(|member| !old.get_regular_members().contains(member)) {
             world.count_event("table: member replaced");
         }
         if new.replicas.iter().any(|replica| !old.replicas.contains(replica)) {
