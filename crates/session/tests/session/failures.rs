@@ -86,9 +86,9 @@ async fn stripes_that_wait_for_a_failed_server_do_not_block_other_groups() {
             tokio::spawn(async move { write_chunk(&session, chunk, &make_data(1, 10)).await });
         }
         pool.wait_until(|state| state.commits.len() == 8).await;
-        let healthy_members = pool.get_chunk_layout(1).members;
-        let victim =
-            pool.get_chunk_layout(0).members.into_iter().find(|server| !healthy_members.contains(server)).unwrap();
+        let [members, healthy_members] =
+            [0, 1].map(|chunk| pool.get_chunk_layout(chunk).get_regular_members().to_vec());
+        let victim = members.into_iter().find(|server| !healthy_members.contains(server)).unwrap();
         match is_killed {
             true => pool.kill_server(victim).await,
             false => pool.pause_server(victim),
