@@ -17,12 +17,14 @@ from pathlib import Path
 
 from bench.models.pool import add_pool_options, start_model_pool
 from bench.ranks.command import build_parser, summarize_latencies
+from bench.ranks.host_counters import CPU_STATES
 from bench.ranks.hosts import HostGroup, Report
 from bench.ranks.job import WORKLOADS, build_program, start_job
+from bench.ranks.timeline import summarize_traces
 from bench.ranks.unequal_racks import generate_schedule
 from bench.results import BENCH_DIRECTORY
 from harness.pool import Record
-from harness.processes import run_command
+from harness.processes import run_command, run_process
 
 JOB_ARGUMENTS = "--ranks 4 --restart-ranks 3 --variables 5 --piece-bytes 8000 --record-bytes 80 --idle-seconds 0"
 CHECKPOINT_BYTES = 4 * 5 * 8000
@@ -144,6 +146,52 @@ class RankBenchmarkTest(unittest.TestCase):
             )
         self.assertEqual(results[0]["restart"]["verified_bytes"], CHECKPOINT_BYTES)
         self.assertEqual(results[1:], [{}, {}])
+        timeline = results[0]["checkpoints"][0]["timeline"]
+        self.assertEqual(list(timeline), ["begin", "attach_define", "put_flush", "commit"])
+        detailed_phase = next(phase for phase in timeline.values() if "slowest_client_hosts" in phase)
+        self.assertEqual({host["index"] for host in detailed_phase["slowest_client_hosts"]}, {0, 1})
+
+    def test_a_failed_rank_leaves_the_figures_of_earlier_phases(self) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            program = Path(directory, "failing_program")
+            program.write_text(f'#!/bin/bash\nexec {self.program} "$@" < <(exec sed -u "s/^commit 2/unknown 2/")\n')
+            program.chmod(0o755)
+            arguments = f"{JOB_ARGUMENTS} --pool {os.environ['EPOCHSTORE_POOL']} --container failed --checkpoints 2"
+            process = run_process(
+                sys.executable, BENCH_DIRECTORY / "run", "ranks", "--program", program, *arguments.split()
+            )
+        result = json.loads(process.stdout)
+        self.assertEqual((process.returncode, result["error"]), (1, "a rank failed in the phase commit on host 0"))
+        self.assertGreater(result["checkpoints"][0]["seconds"], 0)
+        self.assertEqual(list(result["checkpoints"][1]["phase_seconds"]), ["begin", "attach_define", "put_flush"])
+        self.assertIn("rank_seconds", result["checkpoints"][1]["timeline"]["put_flush"])
+
+    def test_the_timeline_finds_the_slow_server_host(self) -> None:
+        def create_trace(index: int, rank_seconds: list[float], counts: list[tuple[int, int, int]]) -> Record:
+            """Each entry of `counts` has seconds, bytes and stolen ticks, of 100 ticks per second."""
+            direction = "sent_bytes" if rank_seconds else "received_bytes"
+            zeros = dict.fromkeys([*CPU_STATES, "sent_bytes", "received_bytes"], 0)
+            samples = [
+                zeros | {"time": seconds, direction: byte_count, "stolen": ticks, "idle": 100 * seconds - ticks}
+                for seconds, byte_count, ticks in [(0, 0, 0), *counts]
+            ]
+            phases = {"put_flush": {"start_time": 0, "end_time": 10, "rank_seconds": rank_seconds}}
+            identity = {"index": index, "name": "", "has_servers": not rank_seconds}
+            return identity | {"samples": samples, "map_samples": [], "phases": phases}
+
+        traces = [
+            create_trace(0, [1, 2, 3, 10], [(10, 1900, 0)]),
+            create_trace(1, [], [(2, 1000, 0), (10, 1000, 0)]),
+            create_trace(2, [], [(10, 1000, 500)]),
+        ]
+        phase = summarize_traces(traces, "write")["put_flush"]
+        self.assertEqual((phase["rank_seconds"]["p50"], phase["client_host_seconds"]["max"]), (3, 10))
+        self.assertEqual(phase["byte_seconds"], {"p50": 1.67, "p90": 8})
+        self.assertEqual(
+            [(host["index"], host["seconds"]) for host in phase["slowest_server_hosts"]], [(2, 9.5), (1, 1.9)]
+        )
+        self.assertEqual(phase["server_hosts"]["cpu_shares"]["stolen"], 0.25)
+        self.assertEqual(phase["bytes_between_servers"], 100)
 
     def test_verification_rejects_the_values_of_another_step(self) -> None:
         self.run_benchmark("--container mismatch --restart-ranks 0")

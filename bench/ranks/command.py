@@ -18,7 +18,7 @@ from pathlib import Path
 
 from bench.limits import measure_disk, measure_tcp
 from bench.ranks.fields import write_fields
-from bench.ranks.hosts import HostGroup, Report
+from bench.ranks.hosts import HostGroup, PhaseError, Report
 from bench.ranks.job import WORKLOADS, Job, add_job_options, build_program, start_job
 from bench.ranks.servers import LINK_FAULTS, Servers
 from bench.ranks.unequal_racks import UnequalRacks
@@ -179,6 +179,7 @@ def summarize_phases(phases: dict[str, Report], idle: Report) -> Record:
         "phase_seconds": {name: report.maxima["seconds"] for name, report in phases.items()},
         "latency_seconds": summarize_latencies(*phases.values()),
         "client_cpu_seconds": sum(report.sums["cpu_seconds"] for report in phases.values()),
+        "client_wakeups": sum(report.sums["wakeups"] for report in phases.values()),
         "rank_sockets": max(report.maxima["sockets"] for report in phases.values()),
         "rank_threads": max(report.maxima["threads"] for report in phases.values()),
         "rank_peak_mib": idle.maxima["peak_mib"],
@@ -186,9 +187,9 @@ def summarize_phases(phases: dict[str, Report], idle: Report) -> Record:
     }
 
 
-def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: Job, step: int) -> Record:
+def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: Job, step: int, figures: Record) -> None:
+    """Fill `figures`, which keeps those of the finished phases after an error."""
     byte_count = writers.run_phase("generate", step).sums["bytes"]
-    figures: Record = {}
     with contextlib.ExitStack() as jobs:
         readers = None
         if options.readers and step > 1:
@@ -203,18 +204,30 @@ def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: J
             if fault_fraction is not None and step == options.checkpoints:
                 faults.enter_context(servers.inject_fault_at(fault_fraction, byte_count, figures))
             names = ["begin", "define_put_flush"] if options.interleave else ["begin", "attach_define", "put_flush"]
-            phases = {name: writers.run_phase(name, step) for name in names[:-1]}
-            if readers:
-                readers.start_phase("read", step - 1)
-            phases |= {name: writers.run_phase(name, step) for name in (names[-1], "commit")}
+            with servers.record_timeline("write", figures) as recorder:
+                for name in [*names, "commit"]:
+                    if readers and name == names[-1]:
+                        readers.start_phase("read", step - 1)
+                    recorder.run_phase(writers, name, step)
         if readers:
-            report = readers.finish_phase()
-            readers.run_phase("verify", step - 1)
-            readers.run_phase("close")
-            figures |= {"reader_gib": report.sums["bytes"] / GIBIBYTE, "reader_seconds": report.maxima["seconds"]}
-            figures["reader_latency_seconds"] = summarize_latencies(report)
-    figures = summarize_phases(phases, measure_idle_and_close(options, writers)) | figures
-    return servers.compare_with_limit(figures, byte_count * servers.stored_bytes_per_byte)
+            try:
+                with jobs.pop_all():
+                    figures |= finish_readers(readers, step - 1)
+            except PhaseError as error:
+                figures["reader_error"] = str(error)
+    figures |= summarize_phases(recorder.reports, measure_idle_and_close(options, writers))
+    figures |= servers.compare_with_limit(figures, byte_count * servers.stored_bytes_per_byte)
+
+
+def finish_readers(readers: Job, step: int) -> Record:
+    report = readers.finish_phase()
+    readers.run_phase("verify", step)
+    readers.run_phase("close")
+    return {
+        "reader_gib": report.sums["bytes"] / GIBIBYTE,
+        "reader_seconds": report.maxima["seconds"],
+        "reader_latency_seconds": summarize_latencies(report),
+    }
 
 
 def measure_idle_and_close(options: argparse.Namespace, job: Job) -> Report:
@@ -224,18 +237,21 @@ def measure_idle_and_close(options: argparse.Namespace, job: Job) -> Report:
     return idle
 
 
-def measure_restart(options: argparse.Namespace, servers: Servers, down_count: int) -> Record:
+def measure_restart(options: argparse.Namespace, servers: Servers, down_count: int, figures: Record) -> None:
     servers.restart_servers(down_count)
-    figures: Record = {}
     with start_job(options, servers.hosts, options.restart_ranks, servers.rank_prefixes) as job:
-        with servers.measure_usage("read", job.byte_count, figures):
-            phases = {name: job.run_phase(name, options.checkpoints) for name in ("connect", "open", "read")}
+        with (
+            servers.measure_usage("read", job.byte_count, figures),
+            servers.record_timeline("read", figures) as recorder,
+        ):
+            for name in ("connect", "open", "read"):
+                recorder.run_phase(job, name, options.checkpoints)
         figures["verified_bytes"] = job.run_phase("verify", options.checkpoints).sums["bytes"]
-        figures = summarize_phases(phases, measure_idle_and_close(options, job)) | figures
-    return servers.compare_with_limit(figures, job.byte_count * servers.stored_bytes_per_byte / CODING_OVERHEAD)
+        figures |= summarize_phases(recorder.reports, measure_idle_and_close(options, job))
+    figures |= servers.compare_with_limit(figures, job.byte_count * servers.stored_bytes_per_byte / CODING_OVERHEAD)
 
 
-def measure_job(options: argparse.Namespace, directory: Path) -> Record:
+def measure_job(options: argparse.Namespace, directory: Path, result: Record) -> None:
     hosts = HostGroup(options.host_index, options.hosts, options.coordinator, options.timeout)
     cluster_arguments, queue_kib = options.cluster_arguments.split(), None if options.lossless else options.queue_kib
     racks, links = UnequalRacks(options) if options.racks else None, None
@@ -259,16 +275,16 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
         if pool and not racks and (options.link_fault == "silent" or options.kill_signal == "SIGSTOP"):
             stack.callback(pool.kill_running_servers, [servers.victim_index])
         with start_job(options, hosts, options.ranks, servers.rank_prefixes, keep_count=options.keep) as writers:
-            result: Record = {"connect_seconds": writers.run_phase("connect").maxima["seconds"]}
-            steps = range(1, options.checkpoints + 1)
-            result["checkpoints"] = [measure_checkpoint(options, servers, writers, step) for step in steps]
+            result |= {"connect_seconds": writers.run_phase("connect").maxima["seconds"], "checkpoints": []}
+            for step in range(1, options.checkpoints + 1):
+                result["checkpoints"].append({})
+                measure_checkpoint(options, servers, writers, step, result["checkpoints"][-1])
         if options.restart_ranks:
-            result["restart"] = measure_restart(options, servers, 0)
+            measure_restart(options, servers, 0, result.setdefault("restart", {}))
             if options.servers_down:
-                result["degraded_restart"] = measure_restart(options, servers, options.servers_down)
+                measure_restart(options, servers, options.servers_down, result.setdefault("degraded_restart", {}))
     if links:
         result["queue_drop_count"] = links.count_queue_drops()
-    return result
 
 
 def measure_limit(options: argparse.Namespace, directory: Path) -> dict[str, float]:
@@ -284,7 +300,7 @@ def measure_limit(options: argparse.Namespace, directory: Path) -> dict[str, flo
     return {}
 
 
-def measure_case(options: argparse.Namespace, directory: Path) -> Record:
+def measure_case(options: argparse.Namespace, directory: Path, result: Record) -> None:
     options.program = (options.program or directory / "rank_checkpoint").resolve()
     if not options.program.exists():
         build_program(options.program)
@@ -292,7 +308,7 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
         options.fields_path = directory / "fields"
         write_fields(options.fields, options.fields_path)
     before = measure_limit(options, directory)
-    result = measure_job(options, directory)
+    measure_job(options, directory, result)
     after = measure_limit(options, directory)
     result["limits"] = {name: [before[name], after[name]] for name in before}
     restarts = [result[name] for name in ("restart", "degraded_restart") if name in result]
@@ -305,7 +321,8 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
         for records, overhead in [(result["checkpoints"], CODING_OVERHEAD), (restarts, 1)]:
             for figures in records:
                 figures["link_share"] = figures["gib_per_second"] * overhead / link_gib_per_second
-    return result
+    if reader_errors := [figures["reader_error"] for figures in result["checkpoints"] if "reader_error" in figures]:
+        raise RuntimeError(f"readers failed: {'; '.join(reader_errors)}")
 
 
 def print_summary(result: Record) -> None:
@@ -324,9 +341,15 @@ def print_summary(result: Record) -> None:
 def main() -> None:
     cases = [(case, parse_options(case)) for case in build_parser().parse_args().cases or [""]]
     for case, options in cases:
-        with tempfile.TemporaryDirectory(prefix="ranks-", dir=options.directory) as directory:
-            result = {"case": case or options.workload} | measure_case(options, Path(directory).resolve())
-        if options.host_index == 0:
-            print_result(result)
-            if options.racks:
-                print_summary(result)
+        result: Record = {"case": case or options.workload}
+        try:
+            with tempfile.TemporaryDirectory(prefix="ranks-", dir=options.directory) as directory:
+                measure_case(options, Path(directory).resolve(), result)
+        except BaseException as error:
+            result["error"] = str(error) or type(error).__name__
+            raise
+        finally:
+            if options.host_index == 0:
+                print_result(result)
+        if options.racks:
+            print_summary(result)

@@ -21,6 +21,7 @@ from bench.ranks.hosts import HostGroup
 from bench.ranks.job import Job, build_program, start_job
 from bench.ranks.servers import Servers
 from bench.results import print_record
+from harness.pool import Record
 
 # A sixth of 256 GB, which is a production server's default.
 INDEX_MEMORY = "40GiB"
@@ -75,7 +76,7 @@ def run_rounds(
 ) -> Iterator[tuple[str, float]]:
     """Yield the case and the seconds of each checkpoint. The first, which opens the connections, does not count."""
     step = 1
-    measure_checkpoint(options, servers, writers, step)
+    measure_checkpoint(options, servers, writers, step, {})
     command = [options.tool, "probe", pool.pool_path]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as probe:
         for round_index in range(options.rounds):
@@ -87,7 +88,8 @@ def run_rounds(
                 step += 1
                 overrides = {"checkpoints": step, "kill_at": 0.4 if case == "lost" else None}
                 earlier_wait = read_longest_wait(probe)
-                figures = measure_checkpoint(argparse.Namespace(**vars(options) | overrides), servers, writers, step)
+                figures: Record = {}
+                measure_checkpoint(argparse.Namespace(**vars(options) | overrides), servers, writers, step, figures)
                 selected = {name: figures[name] for name in FIGURE_NAMES} | figures["phase_seconds"]
                 waits = {"longest_wait_before": earlier_wait, "longest_wait": read_longest_wait(probe)}
                 print_record(case, retained=retained_count, **selected, **waits)

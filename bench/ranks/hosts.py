@@ -5,9 +5,17 @@ from __future__ import annotations
 import json
 import socket
 import time
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
+
+from harness.pool import Record
 
 CONNECT_RETRY_SECONDS = 0.2
+# A host whose ranks time out must still reach the barrier.
+BARRIER_MARGIN_SECONDS = 30
+
+
+class PhaseError(RuntimeError):
+    """A phase failed on some host. Every host raises this at the same barrier, so later barriers still work."""
 
 
 @dataclass
@@ -18,10 +26,15 @@ class Report:
     maxima: dict[str, float] = field(default_factory=dict)
     # The checkpoint handle in hexadecimal. A reduction keeps that of host 0, which has rank 0.
     handle: str = ""
+    errors: list[str] = field(default_factory=list)
+    # These reach only host 0.
+    records: list[Record] = field(default_factory=list)
 
     def merge_report(self, other: Report) -> None:
         self.sums |= {name: self.sums.get(name, 0) + value for name, value in other.sums.items()}
         self.maxima |= {name: max(self.maxima.get(name, value), value) for name, value in other.maxima.items()}
+        self.errors += other.errors
+        self.records += other.records
 
 
 def connect_with_retries(address: tuple[str, int], timeout_seconds: float) -> socket.socket:
@@ -50,7 +63,7 @@ class HostGroup:
             else:
                 connections = [connect_with_retries((host, int(port)), timeout_seconds)]
         for connection in connections:
-            connection.settimeout(timeout_seconds)
+            connection.settimeout(timeout_seconds + BARRIER_MARGIN_SECONDS)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.peers = [(connection, connection.makefile()) for connection in connections]
 
@@ -74,7 +87,7 @@ class HostGroup:
             return self.receive_reports()[0]
         for other in self.receive_reports():
             report.merge_report(other)
-        self.send_report(report)
+        self.send_report(replace(report, records=[]))
         return report
 
     def wait_for_hosts(self) -> None:

@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from bench.ranks.hosts import HostGroup, Report
+from bench.ranks.hosts import HostGroup, PhaseError, Report
 from bench.results import BENCH_DIRECTORY
 from harness.compilers import get_link_flags
 from harness.processes import run_command
@@ -52,11 +52,13 @@ class Job:
         self.timeout_seconds = timeout_seconds
         self.handle = ""
         self.phase = ""
+        # When each of this host's ranks finished the latest phase, by `time.monotonic`.
+        self.rank_end_times: list[float] = []
         # The first phase ends when every host has forked its ranks and allocated their payloads.
         self.byte_count = self.run_phase("idle").sums["bytes"]
 
     def start_phase(self, phase: str, step: int) -> None:
-        self.phase = phase
+        self.phase, self.rank_end_times = phase, []
         for process in self.processes:
             print(phase, step, self.handle, file=process.stdin, flush=True)
 
@@ -65,10 +67,12 @@ class Job:
         poller = select.poll()
         poller.register(process.stdout, select.POLLIN)
         if not poller.poll(1000 * max(0, deadline - time.monotonic())):
-            raise RuntimeError(f"the phase {self.phase} did not end within {self.timeout_seconds} s")
+            return Report(errors=[f"the phase {self.phase} did not end within {self.timeout_seconds} s"])
         if not (line := process.stdout.readline()):
-            raise RuntimeError(f"a rank failed in the phase {self.phase}")
-        report = Report(**json.loads(line))
+            return Report(errors=[f"a rank failed in the phase {self.phase}"])
+        fields = json.loads(line)
+        self.rank_end_times += fields.pop("end_times")
+        report = Report(**fields)
         # Its maximum gives the fastest process.
         report.maxima["negated_seconds"] = -report.maxima["seconds"]
         return report
@@ -79,7 +83,10 @@ class Job:
         report, *other_reports = [self.receive_report(process, deadline) for process in self.processes] or [Report()]
         for other_report in other_reports:
             report.merge_report(other_report)
+        report.errors = [f"{error} on host {self.hosts.index}" for error in report.errors[:1]]
         report = self.hosts.reduce_reports(report)
+        if report.errors:
+            raise PhaseError("; ".join(report.errors))
         self.handle = report.handle
         return report
 

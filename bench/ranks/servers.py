@@ -5,17 +5,22 @@ from __future__ import annotations
 import argparse
 import contextlib
 import http.client
+import itertools
 import json
 import os
+import random
 import signal
 import statistics
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.ranks.hosts import HostGroup, Report
+from bench.ranks.host_counters import call_periodically
+from bench.ranks.hosts import HostGroup, PhaseError, Report
+from bench.ranks.timeline import SAMPLE_SECONDS, Recorder, summarize_traces
 from bench.ranks.unequal_racks import UnequalRacks
 from bench.results import CODING_OVERHEAD
 from harness.loopback_links import BASE_PORT, LoopbackLinks
@@ -25,6 +30,8 @@ from harness.processes import read_cpu_seconds, run_command
 
 SCRAPE_TIMEOUT_SECONDS = 5
 SCRAPE_THREAD_COUNT = 32
+MAP_POLL_SECONDS = 0.5
+MAP_METRICS = ("map_version", "servers_down", "servers_slow")
 FAULT_POLL_SECONDS = 0.01
 LINK_FAULTS = ["slow", "lossy", "silent"]
 SLOW_RATE_DIVISOR = 4
@@ -34,19 +41,24 @@ LOSS_PERCENT = 15
 Counters = dict[str, dict[int, float]]
 
 
-def scrape_metric(server: Record, name: str) -> float | None:
-    """Return a metric of an entry of `status --servers`, or None if it is absent or unreachable."""
+def scrape_metrics(server: Record, timeout_seconds: float) -> dict[str, float]:
+    """Return the metrics of an entry of `status --servers` without their prefix, or none if it is unreachable."""
     host = server["address"].rpartition(":")[0]
     metrics_host, _, port = (server.get("metrics_address") or "").rpartition(":")
     if not port or (metrics_host.startswith("127.") and metrics_host != host):
-        return None
+        return {}
     try:
-        with contextlib.closing(http.client.HTTPConnection(host, int(port), SCRAPE_TIMEOUT_SECONDS)) as connection:
+        with contextlib.closing(http.client.HTTPConnection(host, int(port), timeout_seconds)) as connection:
             connection.request("GET", "/metrics")
             lines = connection.getresponse().read().decode().splitlines()
     except (OSError, http.client.HTTPException):
-        return None
-    return next((float(line.split()[1]) for line in lines if line.startswith(f"epochstore_{name} ")), None)
+        return {}
+    entries = (line.rpartition(" ") for line in lines if line.startswith("epochstore_"))
+    return {name.removeprefix("epochstore_"): float(value) for name, _, value in entries}
+
+
+def scrape_metric(server: Record, name: str) -> float | None:
+    return scrape_metrics(server, SCRAPE_TIMEOUT_SECONDS).get(name)
 
 
 def summarize_counters(before: Counters, after: Counters, direction: str, byte_count: float) -> dict[str, float]:
@@ -88,6 +100,9 @@ class Servers:
         self.local_pool = local_pool
         self.links = links
         self.racks = racks
+        # Host 0's latest entries of `status --servers` for the servers that responded, and its latest pool map.
+        self.responding_servers: list[Record] = []
+        self.map_metrics: dict[str, float] = {}
         # The ranks are divided among these.
         self.rank_prefixes = [host.command_prefix for host in racks.client_hosts] if racks else [[]]
         self.victim_index = options.servers // 2
@@ -118,15 +133,48 @@ class Servers:
 
     def read_counters(self) -> Counters:
         """Sample every server of the pool, on host 0 alone."""
-        status = self.get_status() if self.hosts.index == 0 else {"servers": [], "map_version": 0}
-        servers = [server for server in status["servers"] if server.get("storage")]
+        if self.hosts.index == 0:
+            status = self.get_status()
+            self.responding_servers = [server for server in status["servers"] if server.get("storage")]
+            values = [status["map_version"], len(status["down_servers"]), len(status.get("slow_servers", []))]
+            self.map_metrics = dict(zip(MAP_METRICS, values, strict=True))
+        servers = self.responding_servers
         with ThreadPoolExecutor(SCRAPE_THREAD_COUNT) as executor:
             counts = executor.map(lambda server: (server["id"], scrape_metric(server, "requests_total")), servers)
         requests = {server_id: count for server_id, count in counts if count is not None}
-        return {"requests": requests, "map_version": {0: status["map_version"]}} | {
+        return {"requests": requests, "map_version": {0: self.map_metrics.get("map_version", 0)}} | {
             name: {server["id"]: server["storage"][name] for server in servers}
             for name in ("device_write_bytes", "device_read_bytes")
         }
+
+    @contextlib.contextmanager
+    def record_timeline(self, direction: str, figures: Record) -> Iterator[Recorder]:
+        """Add the timeline of the block's phases to host 0's `figures`, also if one fails. Needs `read_counters`."""
+        recorder = Recorder(self.hosts.index, has_servers=bool(self.pid_paths))
+        servers = itertools.cycle(random.sample(self.responding_servers, len(self.responding_servers)))
+
+        def add_map_sample(metrics: dict[str, float]) -> None:
+            if metrics.get("map_version", -1) >= self.map_metrics.get("map_version", 0):
+                self.map_metrics = {name: int(metrics.get(name, 0)) for name in MAP_METRICS}
+                recorder.map_samples.append(self.map_metrics | {"time": time.monotonic()})
+
+        def poll_map() -> None:
+            add_map_sample(scrape_metrics(next(servers, {"address": ""}), MAP_POLL_SECONDS))
+
+        def gather_traces() -> None:
+            if traces := self.hosts.reduce_reports(Report(records=[recorder.export_trace()])).records:
+                figures["timeline"] = summarize_traces(traces, direction)
+
+        add_map_sample(self.map_metrics)
+        try:
+            with call_periodically(recorder.add_sample, SAMPLE_SECONDS), call_periodically(poll_map, MAP_POLL_SECONDS):
+                yield recorder
+        except PhaseError:
+            gather_traces()
+            raise
+        finally:
+            figures["phase_seconds"] = {name: report.maxima["seconds"] for name, report in recorder.reports.items()}
+        gather_traces()
 
     @contextlib.contextmanager
     def measure_usage(self, direction: str, byte_count: float, figures: Record) -> Iterator[None]:
@@ -144,7 +192,7 @@ class Servers:
             self.stored_bytes_per_byte = reduced.sums["ratio"]
 
     def compare_with_limit(self, figures: Record, stored_bytes: float) -> Record:
-        return self.racks.compare_with_limit(figures, stored_bytes) if self.racks else figures
+        return self.racks.compare_with_limit(figures, stored_bytes) if self.racks else {}
 
     def inject_fault(self) -> None:
         """Apply --link-fault to the victim, or else send --kill-signal."""

@@ -150,4 +150,4 @@ class UnequalRacks:
             "time_over_limit": figures["seconds"] / limit_seconds,
             "limit_seconds": limit_seconds,
             "link_bytes_per_stored_byte": figures["rack_link_bytes"] / stored_bytes,
-        } | figures
+        }
