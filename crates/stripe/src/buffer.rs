@@ -42,14 +42,11 @@ enum Memory {
 impl Memory {
     fn allocate(length: usize, page_size: PageSize) -> Self {
         let mapping = MAPPED_BYTES_MIN.is_reached_by(length).then(|| MmapMut::map_anon(length).ok()).flatten();
-        let Some(mut mapping) = mapping else { return Self::Heap(vec![0; length]) };
+        let Some(mapping) = mapping else { return Self::Heap(vec![0; length]) };
         if length >= HUGE_PAGE_BYTES {
             // A refusal only costs speed.
             let _ = mapping.advise(if page_size == PageSize::Huge { Advice::HugePage } else { Advice::NoHugePage });
         }
-        // A fault locks only its own mapping. `MADV_POPULATE_WRITE` would lock the address space, and so stop every thread
-        // that allocates, such as the one that sends the previous buffer.
-        mapping.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
         Self::Mapped(mapping)
     }
 }
@@ -155,9 +152,10 @@ fn find_size_class(length: usize) -> Option<usize> {
 pub struct Buffer(Memory);
 
 impl Buffer {
-    /// Returns a buffer of at least `length` bytes.
+    /// Returns a buffer of at least `length` bytes. The kernel zeroes only the new pages that the caller touches.
     pub fn allocate(length: usize) -> Self {
-        Self::try_reuse(length).unwrap_or_else(|| Self::allocate_new(length, PageSize::Huge))
+        let allocate_memory = || Memory::allocate(find_size_class(length).unwrap_or(length), PageSize::Huge);
+        Self::try_reuse(length).unwrap_or_else(|| Self(allocate_memory()))
     }
 
     /// Like [`Self::allocate`], if the pool has such a buffer.
@@ -166,9 +164,15 @@ impl Buffer {
         try_change_pool(|pool| pool.take_buffer(length))?.map(Self)
     }
 
-    /// Like [`Self::allocate`], with memory that is not from the pool.
+    /// Like [`Self::allocate`], with memory that is not from the pool, and whose pages are all touched.
     pub fn allocate_new(length: usize, page_size: PageSize) -> Self {
-        Self(Memory::allocate(find_size_class(length).unwrap_or(length), page_size))
+        let mut memory = Memory::allocate(find_size_class(length).unwrap_or(length), page_size);
+        if let Memory::Mapped(mapping) = &mut memory {
+            // A fault locks only its own mapping. `MADV_POPULATE_WRITE` would lock the address space, and so stop every thread
+            // that allocates, such as the one that sends the previous buffer.
+            mapping.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
+        }
+        Self(memory)
     }
 
     /// Returns the buffer as `Bytes`. It goes back to the pool when the last slice is dropped.

@@ -12,6 +12,7 @@ mod headroom;
 mod hierarchy;
 mod host;
 mod probes;
+mod reports;
 mod schedule;
 #[cfg(test)]
 mod simulation;

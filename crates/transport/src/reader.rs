@@ -59,6 +59,7 @@ pub(crate) struct FrameReader<'a> {
     unyielded_bytes: usize,
     /// The length of the frames since the last bulk payload.
     small_frame_bytes: usize,
+    last_read_bytes: usize,
 }
 
 impl<'a> FrameReader<'a> {
@@ -75,6 +76,7 @@ impl<'a> FrameReader<'a> {
             header: None,
             unyielded_bytes: 0,
             small_frame_bytes: 0,
+            last_read_bytes: 0,
         }
     }
 
@@ -165,6 +167,7 @@ impl<'a> FrameReader<'a> {
             (Poll::Ready(Ok(())), 0) => Err(convert_io_error(io::ErrorKind::UnexpectedEof.into())),
             (Poll::Ready(Ok(())), byte_count) => {
                 self.end += byte_count;
+                self.last_read_bytes = byte_count;
                 self.unyielded_bytes += byte_count;
                 Ok(true)
             }
@@ -186,6 +189,11 @@ impl<'a> FrameReader<'a> {
         self.budget.is_none() || self.small_frame_bytes >= SMALL_BUFFER_BYTES
     }
 
+    /// Returns whether a client should read into a pooled buffer. The pool's timer would wake a writer that gets only grants.
+    fn is_client_busy(&self) -> bool {
+        self.budget.is_none() && self.last_read_bytes >= SMALL_BUFFER_BYTES / 2
+    }
+
     async fn wait_until_readable(&mut self) -> Result<()> {
         if self.start == self.end {
             self.replace_buffer(Buffer::default(), None);
@@ -200,7 +208,7 @@ impl<'a> FrameReader<'a> {
     /// Makes the current frame fit in the buffer, and returns the index up to which to read.
     async fn reserve_space(&mut self) -> Result<usize> {
         let frame_bytes = self.header.map_or(HEADER_BYTES, |header| header.get_frame_bytes());
-        if frame_bytes > self.buffer.len() {
+        if frame_bytes > self.buffer.len() || self.buffer.len() <= SMALL_BUFFER_BYTES && self.is_client_busy() {
             self.grow_buffer(frame_bytes).await?;
         } else if self.end - self.start <= SMALL_BUFFER_BYTES || self.start + frame_bytes > self.buffer.len() {
             self.buffer.copy_within(self.start..self.end, 0);
@@ -221,6 +229,7 @@ impl<'a> FrameReader<'a> {
             BATCH_BUFFER_BYTES
         });
         let (length, permit) = match self.budget {
+            None if frame_bytes <= SMALL_BUFFER_BYTES && !self.is_client_busy() => (SMALL_BUFFER_BYTES, None),
             None => (preferred_bytes, None),
             Some(_) if frame_bytes <= SMALL_BUFFER_BYTES && !self.is_reading_batches() => (SMALL_BUFFER_BYTES, None),
             Some(budget) => match budget.try_acquire_spare_permit(preferred_bytes) {

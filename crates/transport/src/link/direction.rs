@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
-use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -16,14 +15,16 @@ use tokio::time::{Instant, sleep};
 
 use super::drain_rate::DrainRate;
 use super::probes::SAMPLE_INTERVAL;
+use super::reports::{ReportSchedule, SCAN_INTERVAL};
 use super::schedule::LinkSchedule;
 use crate::frame::{EncodedFrame, FrameKind, GrantMessage};
 use crate::responder::{Charge, ReplyChannel};
 
-const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
-/// The acknowledgment of each report crosses the congested link.
-const CONGESTED_PROGRESS_FACTOR: u32 = 3;
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
+const TIMER_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// Lets the grants of one batch expire in one wakeup.
+const EXPIRY_MARGIN: Duration = Duration::from_millis(5);
+/// Senders are sampled only for this long after a late grant. A payload that arrives in time is as good as an answer.
+const SUSPICION_DURATION: Duration = Duration::from_millis(500);
 /// Expiries can keep the queue empty, and the samples must then go on.
 const TIMER_LINGER_DURATION: Duration = Duration::from_millis(500);
 /// A thread applies at most this many batches in a row, because its own connection waits meanwhile.
@@ -175,40 +176,44 @@ impl Direction {
     async fn run_timers(&self) -> Infallible {
         loop {
             self.expiry_needed.notified().await;
-            let mut report_time = Instant::now() + PROGRESS_INTERVAL / 2;
-            let mut sample_time = Instant::now() + SAMPLE_INTERVAL;
-            let (mut end_time, mut sampled_late_count) =
-                (Instant::now(), self.state.lock().schedule.get_counters().late_count);
-            let (mut reports, mut batch_length) = (Vec::new(), 0);
+            let (mut reports, mut scan_time) = (ReportSchedule::default(), Instant::now() + SCAN_INTERVAL);
+            let (mut sample_time, mut end_time) = (Instant::now() + SAMPLE_INTERVAL, Instant::now());
+            let (mut sampled_late_count, is_egress) =
+                self.update_schedule(|schedule, _| (schedule.get_counters().late_count, schedule.is_egress()));
+            let (mut delay, mut suspicion_end_time) = (TIMER_INTERVAL_MIN, Instant::now());
             loop {
-                sleep(EXPIRY_INTERVAL).await;
+                sleep(delay).await;
                 let (is_expiry_needed, counters) = self.update_schedule(|schedule, now| {
                     let is_expiry_needed = schedule.is_expiry_needed();
                     schedule.expire_grants(now);
                     self.set_congested_hosts(schedule.list_congested_hosts(now));
+                    delay =
+                        (schedule.compute_expiry_delay(now) + EXPIRY_MARGIN).clamp(TIMER_INTERVAL_MIN, SAMPLE_INTERVAL);
                     (is_expiry_needed, schedule.get_counters())
                 });
+                let now = Instant::now();
                 if is_expiry_needed {
-                    end_time = Instant::now() + TIMER_LINGER_DURATION;
-                } else if Instant::now() >= end_time {
+                    end_time = now + TIMER_LINGER_DURATION;
+                } else if now >= end_time {
                     self.set_congested_hosts(Vec::new());
                     break;
                 }
-                let is_sample_needed = counters.waiting_bytes > 0 || counters.late_count > sampled_late_count;
-                if is_sample_needed && Instant::now() >= sample_time {
-                    (sample_time, sampled_late_count) = (Instant::now() + SAMPLE_INTERVAL, counters.late_count);
-                    self.take_sample().inspect(|channel| channel.sample_requested.notify_waiters());
+                let has_late_grant = counters.late_count > sampled_late_count;
+                if has_late_grant || is_egress || self.has_congested_hosts.load(Ordering::Relaxed) {
+                    suspicion_end_time = now + SUSPICION_DURATION;
                 }
-                if Instant::now() >= report_time {
-                    send_reports(reports);
-                    let interval;
-                    (reports, interval) = self.list_reports();
-                    report_time = Instant::now() + interval;
-                    // The acknowledgments of one burst would overflow the queue of a host with many connections.
-                    let batch_count = interval.div_duration_f64(2 * EXPIRY_INTERVAL) as usize;
-                    batch_length = reports.len().div_ceil(batch_count);
+                if has_late_grant || counters.waiting_bytes > 0 && now < suspicion_end_time {
+                    if now >= sample_time {
+                        (sample_time, sampled_late_count) = (now + SAMPLE_INTERVAL, counters.late_count);
+                        self.take_sample().inspect(|channel| channel.sample_requested.notify_waiters());
+                    }
+                    delay = delay.min(sample_time - now);
                 }
-                send_reports(reports.drain(reports.len().saturating_sub(batch_length)..));
+                send_reports(reports.take_reports(scan_time - now));
+                if now >= scan_time {
+                    scan_time = now + SCAN_INTERVAL;
+                    self.scan_flows(&mut reports);
+                }
             }
         }
     }
@@ -220,16 +225,17 @@ impl Direction {
         grantee.or_else(|| Some(state.schedule.find_congested_item(self.start_time.elapsed())?.channel.clone()))
     }
 
-    /// Also returns the time until the next reports. Each connection keeps its position, and so that interval.
-    fn list_reports(&self) -> (Vec<Report>, Duration) {
-        let (mut reports, mut interval) = (Vec::new(), Duration::ZERO);
-        for (waiter, is_congested) in self.state.lock().schedule.list_advancing_items(self.start_time.elapsed()) {
-            reports
-                .push((waiter.channel.clone(), if is_congested { FrameKind::Congestion } else { FrameKind::Progress }));
-            interval += PROGRESS_INTERVAL_PER_CONNECTION * if is_congested { CONGESTED_PROGRESS_FACTOR } else { 1 };
-        }
-        reports.sort_unstable_by_key(|(channel, _)| channel.flow_id);
-        (reports, interval.clamp(PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX))
+    fn scan_flows(&self, reports: &mut ReportSchedule<Report>) {
+        let (mut state, now) = (self.state.lock(), self.start_time.elapsed());
+        let mut waiting = state.schedule.list_waiting_flows(now);
+        let create_report = |(Waiter { channel, .. }, is_congested): (&Waiter, bool)| {
+            (channel.flow_id, (channel.clone(), if is_congested { FrameKind::Congestion } else { FrameKind::Progress }))
+        };
+        let advancing = Vec::from_iter(state.schedule.list_advancing_items(now).into_iter().map(create_report));
+        drop(state);
+        // Each connection keeps its position among the reports, and so its interval.
+        waiting.sort_unstable();
+        reports.record_scan(&waiting, advancing);
     }
 }
 

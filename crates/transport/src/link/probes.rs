@@ -1,6 +1,6 @@
 //! Decides when silent peers take so much of a link that all its peers are probed. No I/O.
 //!
-//! While transfers wait, the holder of the latest grant is probed at a fixed interval. These *samples* show which share of the
+//! While replies wait or grants expire, the holder of the latest grant is probed at a fixed interval. These *samples* show which share of the
 //! link's time goes to silent peers.
 
 use std::time::Duration;

@@ -359,7 +359,7 @@ impl<T> LinkSchedule<T> {
         matches!(self.find_transfer(id)?.state, State::Waiting { .. }).then(|| self.remove_transfer(id))?
     }
 
-    /// Makes the grants late that have had no progress for their timeout. Call it every few milliseconds while
+    /// Makes the grants late that have had no progress for their timeout. Call it after `compute_expiry_delay` while
     /// [`Self::has_waiting_transfers`].
     pub fn expire_grants(&mut self, now: Duration) {
         for id in Vec::from_iter(self.charged_late.iter().copied()) {
@@ -377,14 +377,30 @@ impl<T> LinkSchedule<T> {
             let (charge, _) = self.get_grant(id);
             self.remove_late_charge(id, charge);
         }
-        let stall_duration = now.saturating_sub(self.last_progress_time);
-        let timeout = (stall_duration / STALL_DIVISOR).clamp(self.window.get_grant_timeout(), GRANT_TIMEOUT_MAX);
+        let timeout = self.compute_grant_timeout(now);
         for id in Vec::from_iter(self.in_flight.iter().copied()) {
             let (charge, grant) = self.get_grant(id);
             if now >= grant.progress_time + timeout {
                 self.expire_grant(now, id, charge, grant);
             }
         }
+    }
+
+    fn compute_grant_timeout(&self, now: Duration) -> Duration {
+        let stall_duration = now.saturating_sub(self.last_progress_time);
+        (stall_duration / STALL_DIVISOR).clamp(self.window.get_grant_timeout(), GRANT_TIMEOUT_MAX)
+    }
+
+    /// Returns the time until a present or future grant can become late.
+    pub(crate) fn compute_expiry_delay(&mut self, now: Duration) -> Duration {
+        let ids = Vec::from_iter(self.in_flight.iter().copied());
+        let progress_time = ids.into_iter().map(|id| self.get_grant(id).1.progress_time).fold(now, Duration::min);
+        (progress_time + self.compute_grant_timeout(now)).saturating_sub(now)
+    }
+
+    /// Returns whether a peer can be paused although its transfers end in time, because its kernel accepts them.
+    pub(crate) fn is_egress(&self) -> bool {
+        self.is_egress
     }
 
     fn expire_grant(&mut self, now: Duration, id: TransferId, charge: Charge, grant: Grant) {
@@ -468,6 +484,13 @@ impl<T> LinkSchedule<T> {
             State::Waiting { item, .. } => Some(item),
             _ => None,
         }
+    }
+
+    /// Returns the id of each flow with a waiting transfer, and whether it is a sender or its host is congested.
+    pub(crate) fn list_waiting_flows(&self, now: Duration) -> Vec<(u64, bool)> {
+        let is_waiting = |transfer: &Transfer<T>| matches!(transfer.state, State::Waiting { .. });
+        let flows = self.flows.iter().filter(|(_, flow)| flow.transfers.iter().any(is_waiting));
+        flows.map(|(&id, flow)| (id, !self.is_egress || self.hosts[&flow.host_id].is_congested(now))).collect()
     }
 
     /// Returns one item of each flow whose queue advances, in any order, and whether its host is congested. A disk, or without
