@@ -15,7 +15,7 @@ use epochstore_protocol::Result;
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 use crate::call::TimedOut;
-use crate::write::{ServerWindows, StoreRate};
+use crate::write::{ServerWindows, SlowHolders, StoreRate};
 use crate::{MemoryAccount, MemoryCharge, MemoryUse, Session, SessionOptions};
 
 pub(crate) struct Budgets {
@@ -28,6 +28,8 @@ pub(crate) struct Budgets {
     pub store_rate: StoreRate,
     /// Held together with `in_flight`. It limits the queue at each server, whatever the count of senders.
     pub windows: ServerWindows,
+    /// The servers that new stripes avoid, and whose `windows` they ignore.
+    pub slow_holders: SlowHolders,
     pub read_queue: Mutex<()>,
     /// Held for the blocks that contain a read's result.
     pub fetch: ByteBudget,
@@ -48,6 +50,7 @@ impl Budgets {
             in_flight: ByteBudget::new(options.compute_in_flight_bytes(0)),
             store_rate: StoreRate::new(),
             windows: ServerWindows::default(),
+            slow_holders: SlowHolders::default(),
             read_queue: Mutex::new(()),
             fetch: create_memory_budget(2),
             decode: create_memory_budget(4),

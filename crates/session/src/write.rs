@@ -1,13 +1,16 @@
 //! Atomic, exactly-once writes.
 //!
-//! A write is cut into stripes (`plan`), whose fragments are stored (`store`, `receipts`) before one commit makes them
+//! A write is cut into stripes (`plan`), whose fragments are stored (`store`, `fragment_calls`, `receipts`) before one commit makes them
 //! visible (`commit`). Small writes that are queued for the same groups go through these steps together (`pack`).
 
 mod commit;
+mod deadlines;
+mod fragment_calls;
 mod grants;
 mod pack;
 mod plan;
 mod receipts;
+mod slow_holders;
 mod store;
 mod unknown_commits;
 mod window;
@@ -25,6 +28,7 @@ pub use self::commit::{AttemptHistory, NextStep};
 pub(crate) use self::grants::ServerWindows;
 pub(crate) use self::pack::OpenPacks;
 pub use self::receipts::ReceiptTable;
+pub(crate) use self::slow_holders::SlowHolders;
 use self::store::{Admission, PendingStripe, StoreError};
 pub(crate) use self::unknown_commits::UnknownCommits;
 pub(crate) use self::window::StoreRate;

@@ -69,6 +69,8 @@ const EXPECTED_EVENTS: &[&str] = &[
     "log of a restarted replica adopted",
     "lookup overtaken by a delete",
     "lost record sent again",
+    "overdue fragment committed on a second server",
+    "overdue fragment sent to a second server",
     "overlapping checkpoints",
     "packed write",
     "pool time raised to stored state",

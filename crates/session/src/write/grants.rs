@@ -62,9 +62,16 @@ impl ServerWindows {
     }
 
     /// Waits until `stripe_bytes`, spread over `members`, may be sent. The holders of a narrow stripe are chosen later.
-    pub(super) async fn acquire_permit(&self, members: &[ServerId], stripe_bytes: u32) -> WindowPermit<'_> {
+    /// The servers of `list_avoided()` need no room, because substitutes take their fragments.
+    pub(super) async fn acquire_permit(
+        &self,
+        members: &[ServerId],
+        stripe_bytes: u32,
+        list_avoided: impl Fn() -> Vec<ServerId>,
+    ) -> WindowPermit<'_> {
         let member_bytes = u64::from(stripe_bytes) / members.len().max(1) as u64;
-        while !self.table.lock().try_charge(members, member_bytes) {
+        let try_charge = |avoided: Vec<ServerId>| self.table.lock().try_charge(members, member_bytes, &avoided);
+        while !try_charge(list_avoided()) {
             if member_bytes < SMALL_FRAGMENT_BYTES {
                 // After the timeout, the stripes that are still outstanding may be those of an unavailable group.
                 let _ = timeout(DRAIN_TIMEOUT, self.wait_for_drain()).await;
@@ -86,14 +93,17 @@ impl ServerWindows {
 }
 
 impl WindowTable {
-    fn try_charge(&mut self, members: &[ServerId], member_bytes: u64) -> bool {
+    fn try_charge(&mut self, members: &[ServerId], member_bytes: u64, avoided: &[ServerId]) -> bool {
         let now = Instant::now();
         let has_room = |window: &SendWindow| {
             let grant = [window.grant, self.last_grant].into_iter().flatten().find(|grant| grant.expiry > now);
             let window_bytes = grant.map_or(INITIAL_WINDOW_BYTES, |grant| grant.window_bytes);
             window.outstanding_bytes == 0 || window.outstanding_bytes + member_bytes <= window_bytes.into()
         };
-        let is_admitted = members.iter().filter_map(|member| self.windows.get(member)).all(has_room);
+        // At least half of the windows apply, so that a session that avoids many servers still has a bound.
+        let avoided_count = members.iter().filter(|member| avoided.contains(member)).count();
+        let is_checked = |member: &&ServerId| 2 * avoided_count > members.len() || !avoided.contains(member);
+        let is_admitted = members.iter().filter(is_checked).filter_map(|member| self.windows.get(member)).all(has_room);
         if is_admitted {
             members
                 .iter()
@@ -123,7 +133,7 @@ mod tests {
     const FRAGMENT_BYTES: u32 = 256 << 10;
 
     fn count_admitted_stripes(windows: &ServerWindows, members: [u32; 2]) -> usize {
-        let acquire = || windows.acquire_permit(&members.map(ServerId), 2 * FRAGMENT_BYTES).now_or_never();
+        let acquire = || windows.acquire_permit(&members.map(ServerId), 2 * FRAGMENT_BYTES, Vec::new).now_or_never();
         std::iter::from_fn(acquire).collect::<Vec<_>>().len()
     }
 

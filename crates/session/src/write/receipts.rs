@@ -68,6 +68,16 @@ impl ReceiptTable {
         is_valid
     }
 
+    /// Makes `substitute` the holder of the missing fragment `index`. It must have room beside the other holders.
+    pub fn replace_holder(&mut self, index: u8, substitute: ServerInstance) {
+        self.holders[usize::from(index)] = substitute;
+    }
+
+    /// Returns the count of fragments without a receipt.
+    pub fn count_missing(&self) -> usize {
+        self.missing_receipts.count_ones() as usize
+    }
+
     /// Returns whether every fragment has a receipt.
     pub fn is_complete(&self) -> bool {
         self.missing_receipts == 0

@@ -1,30 +1,26 @@
 //! Encodes stripes and stores their fragments until each has a valid receipt.
 
-use std::future::poll_fn;
 use std::pin::pin;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::{
-    CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, Redundancy, Request, Response, Result, Role,
-    ServerId, StripeScope, StripeShape, sum_stored_bytes,
+    Error, MapVersion, NewStripe, Redundancy, Result, Role, StripeScope, StripeShape, sum_stored_bytes,
 };
-use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
-use epochstore_transport::Reply;
+use epochstore_stripe::{BLOCK_BYTES, choose_shape, encode_stripe};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::Instant;
 
+use super::fragment_calls::FragmentCalls;
 use super::grants::WindowPermit;
 use super::receipts::ReceiptTable;
 use super::window::compute_cost;
 use crate::Session;
 use crate::budget::{BytePermit, QueueHead};
-use crate::call::{Call, TimedOut, describe_server, find_layout, make_unexpected_reply_error};
+use crate::call::find_layout;
 use crate::options::FRAGMENT_BYTES_TARGET;
 use crate::retry::Retrier;
-use crate::watchdog::{LaggingServers, SUSPICION_TIMEOUT};
 
 /// An estimate of the memory of a fragment's header, request and table entries.
 const FRAGMENT_MEMORY_BYTES: u32 = 1 << 10;
@@ -49,11 +45,11 @@ pub(super) enum Admission<'a> {
     Repair,
 }
 
-struct Permits<'a> {
+pub(super) struct Permits<'a> {
     _parity: BytePermit<'a>,
-    in_flight: Option<BytePermit<'a>>,
-    window: Option<WindowPermit<'a>>,
-    enqueue_time: Duration,
+    pub in_flight: Option<BytePermit<'a>>,
+    pub window: Option<WindowPermit<'a>>,
+    pub enqueue_time: Duration,
 }
 
 /// A payload for one group, and the state of its latest encoding. It keeps no fragments: encoding is deterministic, so
@@ -171,13 +167,12 @@ impl Session {
             Some(queue_head) => Permits {
                 _parity: queue_head.acquire_bytes(&budgets.parity, memory_bytes).await?,
                 in_flight: Some(queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?),
-                window: Some(
-                    queue_head
-                        .wait_for_permit(
-                            budgets.windows.acquire_permit(layout.get_regular_members(), compute_cost(shape)),
-                        )
-                        .await?,
-                ),
+                window: {
+                    let (members, stripe_bytes) = (layout.get_regular_members(), compute_cost(shape));
+                    let list_avoided = || budgets.slow_holders.list_avoided_servers(Instant::now());
+                    let permit = budgets.windows.acquire_permit(members, stripe_bytes, list_avoided);
+                    Some(queue_head.wait_for_permit(permit).await?)
+                },
                 enqueue_time: queue_head.enqueue_time,
             },
             None => Permits {
@@ -199,15 +194,7 @@ impl Session {
         // so that each connection sends their fragments in one system call.
         tokio::task::yield_now().await;
         let mut retrier = Retrier::new(self, "storing a stripe");
-        let mut fragments = Vec::new();
-        let mut calls = FragmentCalls {
-            session: self,
-            write_bytes,
-            calls: Vec::new(),
-            failure: None,
-            has_new_receipt: false,
-            awaited_server: None,
-        };
+        let mut calls = FragmentCalls::new(self, stripe.scope, write_bytes);
         loop {
             let placement = self.get_placement();
             let map_version = placement.get_map().version;
@@ -219,18 +206,17 @@ impl Session {
                 return Ok(());
             }
             if stripe.receipts.is_none() {
-                calls.calls.clear();
-                fragments.clear();
+                calls = FragmentCalls::new(self, stripe.scope, write_bytes);
                 stripe.receipts = self.begin_encoding(stripe, &placement)?;
             }
             let start_time = Instant::now();
             let failure = match &mut stripe.receipts {
                 Some(receipts) => {
-                    if fragments.is_empty() {
-                        fragments = encode_stripe(receipts.id, receipts.shape, &stripe.payload);
+                    if !calls.has_fragments() {
+                        calls.set_fragments(encode_stripe(receipts.id, receipts.shape, &stripe.payload));
                     }
-                    calls.send_missing_fragments(&placement, stripe.scope, receipts, &fragments)?;
-                    let replies = calls.wait_for_replies(map_version, receipts, &mut permits);
+                    calls.send_missing_fragments(&placement, receipts)?;
+                    let replies = calls.wait_for_replies(&placement, receipts, &mut permits);
                     retrier.run_attempt(replies).await.map_err(Error::from)?;
                     calls.failure.take()
                 }
@@ -245,7 +231,7 @@ impl Session {
             }
             if let Some(error) = failure {
                 // After a stale map the fragments are sent again at once. Other failures can last for seconds.
-                if !matches!(error, Error::StaleMap { .. }) && calls.calls.is_empty() {
+                if !matches!(error, Error::StaleMap { .. }) && calls.is_empty() {
                     (permits.in_flight, permits.window) = (None, None);
                 }
                 retrier.back_off(map_version, error).await?;
@@ -270,144 +256,5 @@ impl Session {
         shape.validate().map_err(|_| StoreError::PayloadTooLarge)?;
         let id = self.shared.ids.allocate_stripe_id(self.shared.clock.get_generation(stripe.lead_time));
         Ok(Some(ReceiptTable::new(id, shape, placement.get_map(), layout)))
-    }
-}
-
-/// The outstanding store requests of one stripe.
-struct FragmentCalls<'a> {
-    session: &'a Session,
-    /// See [`FragmentRequest::Store`].
-    write_bytes: u64,
-    /// Each with its fragment index.
-    calls: Vec<(u8, Call)>,
-    failure: Option<Error>,
-    has_new_receipt: bool,
-    /// The holder that has failed, or else the last one whose reply was pending.
-    awaited_server: Option<ServerId>,
-}
-
-impl FragmentCalls<'_> {
-    fn send_missing_fragments(
-        &mut self,
-        placement: &Placement,
-        scope: StripeScope,
-        receipts: &ReceiptTable,
-        fragments: &[EncodedFragment],
-    ) -> Result<()> {
-        self.calls.retain(|(index, call)| call.instance == receipts.get_holder(*index));
-        let outstanding = self.calls.iter().fold(0u32, |mask, (index, _)| mask | 1 << index);
-        self.calls.reserve_exact(fragments.len() - self.calls.len());
-        for index in receipts.iter_missing_indexes().filter(|index| outstanding & 1 << index == 0) {
-            let fragment = FragmentId { stripe: receipts.id, index };
-            let request =
-                FragmentRequest::Store(CopyId { fragment, generation: receipts.id.generation }, self.write_bytes);
-            let request = Request::Fragment { map_version: placement.get_map().version, scope, request };
-            let (holder, payload) = (receipts.get_holder(index).server, fragments[usize::from(index)].parts.clone());
-            self.calls.push((index, Call::start(self.session, placement, holder, &request, payload)?));
-        }
-        Ok(())
-    }
-
-    /// Returns when all replies have arrived, when the map has changed, or when a fragment has failed and only lagging
-    /// servers are outstanding.
-    async fn wait_for_replies(
-        &mut self,
-        map_version: MapVersion,
-        receipts: &mut ReceiptTable,
-        permits: &mut Permits<'_>,
-    ) -> Result<(), TimedOut> {
-        let shared = &*self.session.shared;
-        loop {
-            let mut event = pin!(shared.events.notified());
-            if shared.maps.get_version() != map_version {
-                return Ok(());
-            }
-            let lagging_servers = shared.watchdog.get_lagging_servers();
-            let is_finished = poll_fn(|context| {
-                if self.poll_in_sequence(context, receipts, &lagging_servers).is_ready() {
-                    self.poll_all(context, receipts);
-                    // If more holders than this lag, the pool is saturated and must not be sent more.
-                    if (1..=receipts.shape.parity_count.into()).contains(&self.calls.len()) {
-                        permits.in_flight = None;
-                        // The busiest server of a healthy pool lags too, and its window must still bound its queue.
-                        permits.window.take_if(|_| self.are_holders_suspected());
-                    }
-                    if self.calls.is_empty() || self.failure.is_some() {
-                        return Poll::Ready(true);
-                    }
-                }
-                event.as_mut().poll(context).map(|()| {
-                    self.poll_all(context, receipts);
-                    false
-                })
-            });
-            if is_finished.await {
-                return Ok(());
-            }
-            self.calls.iter().try_for_each(|(_, call)| call.check_timeout(self.session))?;
-            self.session.check_queued_timeout(permits.enqueue_time)?;
-        }
-    }
-
-    fn are_holders_suspected(&self) -> bool {
-        let placement = self.session.get_placement();
-        self.calls
-            .iter()
-            .all(|(_, call)| self.session.get_unresponsive_time(&placement, call.instance.server) >= SUSPICION_TIMEOUT)
-    }
-
-    /// Polls the calls to responsive servers, and stops at the first that is pending. Only that reply wakes the task,
-    /// so 18 replies in random order cause 3.5 wakeups on average instead of 18.
-    fn poll_in_sequence(
-        &mut self,
-        context: &mut Context<'_>,
-        receipts: &mut ReceiptTable,
-        lagging_servers: &LaggingServers,
-    ) -> Poll<()> {
-        while let Some(position) =
-            self.calls.iter().rposition(|(_, call)| lagging_servers.binary_search(&call.instance.server).is_err())
-        {
-            std::task::ready!(self.poll_call(context, receipts, position));
-        }
-        Poll::Ready(())
-    }
-
-    fn poll_all(&mut self, context: &mut Context<'_>, receipts: &mut ReceiptTable) {
-        for position in (0..self.calls.len()).rev() {
-            let _ = self.poll_call(context, receipts, position);
-        }
-    }
-
-    fn poll_call(&mut self, context: &mut Context<'_>, receipts: &mut ReceiptTable, position: usize) -> Poll<()> {
-        let reply = self.calls[position].1.poll_reply(self.session, context);
-        if self.failure.is_none() && !matches!(reply, Poll::Ready(Ok(_))) {
-            self.awaited_server = Some(self.calls[position].1.instance.server);
-        }
-        let reply = std::task::ready!(reply);
-        let (index, call) = self.calls.swap_remove(position);
-        let describe_holder = || describe_server(&self.session.get_placement(), call.instance.server);
-        let error = match reply {
-            Ok(Reply { response: Response::Receipt { holder: receipt, window_bytes, target_count }, .. }) => {
-                self.session.shared.data_connections.record_target_count(target_count);
-                self.session.shared.budgets.windows.record_grant(call.instance.server, window_bytes);
-                if receipts.record_receipt(index, receipt) {
-                    self.has_new_receipt = true;
-                    return Poll::Ready(());
-                }
-                self.session.request_map(MapVersion(0));
-                Error::Unavailable(format!("{} answered as {receipt:?}", describe_holder()))
-            }
-            Ok(reply) => make_unexpected_reply_error("a fragment store", &reply.response),
-            // A server with a failed disk is about to be replaced, and bytes damaged in transit can be sent again.
-            Err(error @ (Error::Io(_) | Error::Corrupt(_))) => {
-                Error::Unavailable(format!("{}: {error}", describe_holder()))
-            }
-            Err(error) => error,
-        };
-        // A stale map takes precedence, because the new map may also resolve the other failures.
-        if !matches!(self.failure, Some(Error::StaleMap { .. })) {
-            self.failure = Some(error);
-        }
-        Poll::Ready(())
     }
 }

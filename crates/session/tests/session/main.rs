@@ -7,5 +7,6 @@ mod failures;
 mod flow_control;
 mod mock_pool;
 mod reads;
+mod substitutes;
 mod timeouts;
 mod writes;

@@ -39,6 +39,9 @@ pub struct PoolState {
     pub fragments: BTreeMap<(ServerId, FragmentId), Bytes>,
     pub store_count: usize,
     pub store_error: Option<Error>,
+    /// These servers refuse every fragment.
+    pub full_servers: Vec<ServerId>,
+    pub refused_store_count: usize,
     /// The grant in each receipt.
     pub window_bytes: u32,
     /// While this is set, receipts are not sent.
@@ -140,6 +143,10 @@ impl PoolState {
                     clock: Epoch::from_unix_time(SERVER_TIME),
                     wall_time: SERVER_TIME,
                 })
+            }
+            Request::Fragment { request: FragmentRequest::Store(..), .. } if self.full_servers.contains(&server) => {
+                self.refused_store_count += 1;
+                Err(Error::NoSpace(format!("server {server} is full")))
             }
             Request::Fragment { request: FragmentRequest::Store(copy, _), .. } => {
                 verify_fragment(copy.fragment, payload).unwrap();
@@ -380,6 +387,8 @@ impl MockPool {
             fragments: BTreeMap::new(),
             store_count: 0,
             store_error: None,
+            full_servers: Vec::new(),
+            refused_store_count: 0,
             window_bytes: u32::MAX,
             held_receipts: None,
             are_stores_serialized: false,

@@ -41,6 +41,7 @@ pub(super) fn open_connection(address: &str) -> Result<SimulatedConnection> {
         let world = World::get_current();
         let process = world.get_running_process();
         world.observer.borrow_mut().observe_request(&world, process.id, &mut request, &payload);
+        world.observer.borrow_mut().observe_destination(&world, instance.server, &request);
         let (link, id) = (world.get_link(instance), TransferId { flow_id, request_id });
         let exchange = Exchange { world: world.clone(), process, instance, link, id, sender: sender.clone() };
         exchange.process.record_activity();

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Commit, CommitId, Epoch, Error, FragmentId, FragmentRequest, GroupReply, GroupRequest, Mutation, ObjectId, Request,
-    Result, StripeId, StripeScope, StripeShape, compute_crc32c, encode,
+    Commit, CommitId, Epoch, Error, FragmentId, FragmentRequest, GroupReply, GroupRequest, MapVersion, Mutation, ObjectId, Request,
+    Result, ServerId, StripeId, StripeScope, StripeShape, compute_crc32c, encode,
 };
 use epochstore_stripe::verify_fragment;
 use epochstore_transport::Reply;
@@ -40,6 +40,10 @@ pub(super) struct Observer {
     shapes: BTreeMap<StripeId, StripeShape>,
     /// The latest stripe of each process, scope and payload size.
     latest_stripes: BTreeMap<(u64, StripeScope, u32), StripeId>,
+    /// The first destination of each fragment under the latest map.
+    destinations: BTreeMap<FragmentId, (MapVersion, ServerId)>,
+    /// The further destinations under one map.
+    substitutions: BTreeSet<(FragmentId, ServerId)>,
     committed_stripes: BTreeSet<StripeId>,
     /// A checksum of all requests, with their senders, payloads and times.
     pub trace_checksum: u32,
@@ -71,6 +75,18 @@ impl Observer {
                 self.active_reads.entry(process).and_modify(|reads| reads.is_lookup_repeated = reads.is_overtaken);
             }
             _ => {}
+        }
+    }
+
+    /// Notes the `server` to which `request` goes.
+    pub fn observe_destination(&mut self, world: &World, server: ServerId, request: &Request) {
+        let &Request::Fragment { map_version, request: FragmentRequest::Store(copy, _), .. } = request else { return };
+        let first = self.destinations.entry(copy.fragment).or_insert((map_version, server));
+        if first.0 != map_version {
+            *first = (map_version, server);
+        } else if first.1 != server && copy.generation == copy.fragment.stripe.generation {
+            self.substitutions.insert((copy.fragment, server));
+            world.count_event("overdue fragment sent to a second server");
         }
     }
 
@@ -133,6 +149,13 @@ impl Observer {
     fn observe_commit(&mut self, world: &World, process: u64, commit: &mut Commit) {
         let stripes: Vec<_> = commit.parts.iter().flat_map(|part| &part.stripes).map(|stripe| stripe.id).collect();
         self.committed_stripes.extend(&stripes);
+        for stripe in commit.parts.iter().flat_map(|part| &part.stripes) {
+            for (index, receipt) in (0..).zip(&stripe.receipts) {
+                if self.substitutions.contains(&(FragmentId { stripe: stripe.id, index }, receipt.server)) {
+                    world.count_event("overdue fragment committed on a second server");
+                }
+            }
+        }
         let (send_count, last_stripes) = self.commits.entry(commit.id).or_default();
         if *send_count > 0 {
             world.count_event(if *last_stripes == stripes {
