@@ -1,7 +1,7 @@
 """Checkpoints must succeed while the packets of one rack of nine are 4 s late, and some are lost.
 
 The queue of the rack's uplink fills over 20 s, so that the detector's timeouts grow with it. It is first the rack of the pool
-service's leader, and then another. No checkpoint may fail or take over 15 s. The rack must be marked down, and no other server.
+service's leader, and then another. No checkpoint may fail or take over 15 s. The rack must be marked slow or down, and no other server.
 Promises: FM1, FM3, FM13. Kind: one ordinary fault stalls or fails a job.
 """
 
@@ -10,7 +10,7 @@ import time
 
 from harness.loopback_links import delay_servers
 from harness.namespaces import enter_network_namespace
-from rack_support import GroupedRackPool, list_excluded_servers
+from rack_support import GroupedRackPool, list_avoided_servers, list_excluded_servers
 from support import MIB, assert_equal, assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 RACK_COUNT = 9
@@ -43,7 +43,7 @@ def check_behaviour(pool):
         faulty_servers.update(indexes)
         with delay_servers(servers, indexes, DELAY_SECONDS):
             start_time, durations = time.monotonic(), []
-            while not set(indexes) <= set((servers.get_status() or {}).get("down_servers", [])):
+            while not set(indexes) <= list_avoided_servers(servers.get_status()):
                 durations.append(time_checkpoint(run, next(steps)))
                 seconds = time.monotonic() - start_time
                 assert_true(seconds < EXCLUSION_SECONDS_MAX, f"rack {rack} has delayed checkpoints for {seconds:.0f} s")

@@ -1,7 +1,7 @@
 """Small writes to all groups must succeed while two racks of nine answer pings seconds late, and their TCP hardly advances.
 
-A log record needs all four replicas, so each group with one in those racks waits until the map replaces it. Two of their servers
-must be marked down, the others down or slow, and no other server. Writes must succeed under that map too.
+A log record needs all four replicas, so each group with one in those racks waits until the map replaces it. Their servers
+must be marked slow or down, and no other server. Writes must succeed under that map too.
 The pool service's leader is in neither rack.
 Promises: FM1, FM3, FM13. Kind: two overloaded hosts stop groups.
 """
@@ -23,7 +23,6 @@ DELAY_SECONDS = 4
 DELAY_GROWTH = 0.4
 TCP_LOSS_PERCENT = 60
 EXCLUSION_SECONDS_MAX = 50
-PARITY_COUNT = 2
 
 
 def write_all_groups(array, value):
@@ -38,11 +37,6 @@ def write_all_groups(array, value):
 
     with ThreadPoolExecutor(CHUNK_COUNT) as executor:
         return sorted(filter(None, executor.map(write_chunk, range(CHUNK_COUNT))))
-
-
-def are_servers_marked(status, indexes):
-    """Lateness marks as many servers down as a stripe has parities, and the others slow."""
-    return set(indexes) <= list_avoided_servers(status) and len({*indexes} & {*status["down_servers"]}) >= PARITY_COUNT
 
 
 def check_behaviour(pool):
@@ -60,7 +54,7 @@ def check_behaviour(pool):
         mark_connections(
             servers, [indexes], f"ct mark 1 meta l4proto tcp numgen random mod 100 < {TCP_LOSS_PERCENT} drop"
         )
-        while not durations or not are_servers_marked(servers.get_status(), indexes):
+        while not durations or not set(indexes) <= list_avoided_servers(servers.get_status()):
             write_time = time.monotonic()
             assert_equal(write_all_groups(array, b"round %d" % len(durations)), [], "errors")
             durations.append(time.monotonic() - write_time)

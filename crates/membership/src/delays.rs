@@ -4,10 +4,11 @@
 //! have recently taken to answer anybody's pings. Every datagram carries its sender's highest samples, so the whole
 //! pool learns of a late answer within a few probes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{PoolMap, ServerId};
+use epochstore_protocol::{MapVersion, PoolMap, ServerId};
 
 use crate::FailureUnits;
 
@@ -25,6 +26,8 @@ pub const ANSWER_DELAY_MAX: Duration = Duration::from_secs(4);
 const HALF_LIFE: Duration = Duration::from_secs(4);
 /// Once this many failure units are late, the timeouts of all servers grow. Fewer raise only their own.
 const SAMPLE_COUNT_MAX: usize = 3;
+/// The delays of and from slow units raise no other timeouts, and have this many samples of their own.
+const SLOW_SAMPLE_COUNT_MAX: usize = 6;
 const CONGESTED_DELAY_MIN: Duration = Duration::from_millis(800);
 
 /// The latest failure units, each with the unit that has measured it and its answer delay in milliseconds.
@@ -36,6 +39,12 @@ struct AnswerDelay {
     /// The cause of the delay may be in this unit instead.
     observer_unit: ServerId,
     peak: DecayingDelay,
+}
+
+impl AnswerDelay {
+    fn has_end_in(&self, units: &BTreeSet<ServerId>) -> bool {
+        units.contains(&self.unit) || units.contains(&self.observer_unit)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +77,9 @@ pub struct DelayTable {
     /// The highest peaks of distinct failure units, in descending order.
     answer_delays: Vec<AnswerDelay>,
     units: Arc<FailureUnits>,
+    /// The units whose reachable servers are all slow, in the map of `map_version`.
+    slow_units: BTreeSet<ServerId>,
+    map_version: MapVersion,
 }
 
 fn is_significant(answer_delay: Duration) -> bool {
@@ -80,7 +92,19 @@ impl DelayTable {
         if self.units.get_server_count() != map.servers.len() {
             self.units = Arc::new(FailureUnits::new(map));
         }
+        if map.version > self.map_version {
+            let list_units = |is_slow| {
+                let servers = map.iter_servers().filter(|(_, it)| it.is_reachable() && it.state.is_slow() == is_slow);
+                BTreeSet::from_iter(servers.map(|(server, _)| self.units.get_unit(server)))
+            };
+            (self.slow_units, self.map_version) = (&list_units(true) - &list_units(false), map.version);
+        }
         self.units.clone()
+    }
+
+    /// Returns the samples that may show a congestion of the pool, in descending order.
+    fn iter_common_samples(&self) -> impl Iterator<Item = &AnswerDelay> {
+        self.answer_delays.iter().filter(|sample| !sample.has_end_in(&self.slow_units)).take(SAMPLE_COUNT_MAX)
     }
 
     /// Records the time from the first ping of `observer` to `server` until its first answer, which includes lost pings.
@@ -94,7 +118,11 @@ impl DelayTable {
         let index = peaks.partition_point(|sample| sample.peak.get_value(now) >= delay);
         let peak = DecayingDelay { initial_value: delay, start_time: now };
         peaks.insert(index, AnswerDelay { unit, observer_unit, peak });
-        peaks.truncate(SAMPLE_COUNT_MAX);
+        let mut remaining_counts = [SAMPLE_COUNT_MAX, SLOW_SAMPLE_COUNT_MAX];
+        peaks.retain(|sample| {
+            let count = &mut remaining_counts[usize::from(sample.has_end_in(&self.slow_units))];
+            std::mem::replace(count, count.saturating_sub(1)) > 0
+        });
     }
 
     /// Like [`Self::record_answer_delay`], for this server's own measurement. The log shows how close a healthy server came
@@ -150,7 +178,7 @@ impl DelayTable {
     }
 
     fn compute_timeout(&self, now: Duration, unit_peak: Option<DecayingDelay>) -> Duration {
-        let answer_peak = unit_peak.or(self.answer_delays.get(SAMPLE_COUNT_MAX - 1).map(|sample| sample.peak));
+        let answer_peak = unit_peak.or(self.iter_common_samples().nth(SAMPLE_COUNT_MAX - 1).map(|sample| sample.peak));
         let answer_delay = get_peak(answer_peak, now).max(get_peak(self.own_delay, now));
         let timeout = RESPONSE_TIMEOUT_MIN + get_peak(self.scheduling_delay, now) * SCHEDULING_DELAY_FACTOR;
         timeout.max(answer_delay * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)
@@ -159,9 +187,9 @@ impl DelayTable {
     /// Returns whether several failure units answer very late, and no single unit's fault explains that. This server's own
     /// scheduling delay says nothing about it.
     pub fn is_pool_congested(&self, now: Duration) -> bool {
-        let peaks = &self.answer_delays;
-        let is_common = |unit| peaks.iter().all(|sample| sample.unit == unit || sample.observer_unit == unit);
-        peaks.get(SAMPLE_COUNT_MAX - 1).is_some_and(|last| {
+        let is_common =
+            |unit| self.iter_common_samples().all(|sample| sample.unit == unit || sample.observer_unit == unit);
+        self.iter_common_samples().nth(SAMPLE_COUNT_MAX - 1).is_some_and(|last| {
             last.peak.get_value(now) > CONGESTED_DELAY_MIN && !is_common(last.unit) && !is_common(last.observer_unit)
         })
     }
@@ -222,6 +250,21 @@ mod tests {
         assert!(!second.is_pool_congested(now));
         second.record_answer_delay(now, ServerId(3), ServerId(4), SECOND * 2);
         assert!(second.is_pool_congested(now));
+    }
+
+    #[test]
+    fn slow_units_raise_only_their_own_timeouts() {
+        let (mut delays, now, mut map) =
+            (DelayTable::default(), Duration::ZERO, crate::failure_units::tests::build_map(20, 20));
+        map.servers[..4].iter_mut().for_each(|entry| entry.state = epochstore_protocol::ServerState::Slow);
+        map.version = map.get_next_version();
+        delays.get_units(&map);
+        (0..4).for_each(|server| delays.record_answer_delay(now, ServerId(server + 10), ServerId(server), SECOND));
+        let timeouts = [0, 3, 9].map(|server| delays.get_response_timeout(now, Some(ServerId(server))));
+        assert_eq!(timeouts, [SECOND * 3, SECOND * 3, RESPONSE_TIMEOUT_MIN]);
+        assert!(!delays.is_pool_congested(now));
+        (4..7).for_each(|server| delays.record_answer_delay(now, ServerId(server + 10), ServerId(server), SECOND / 2));
+        assert_eq!(delays.get_common_timeout(now), SECOND * 3 / 2);
     }
 
     #[test]

@@ -27,7 +27,6 @@ const STABLE_PERIOD: Duration = Duration::from_secs(15);
 const WITNESS_COUNT_MAX: usize = 4;
 /// A server counts as flapping for this long after its last report, which it can send only while its link works.
 const FLAPPING_REPORT_LIFETIME: Duration = Duration::from_secs(15);
-const CONGESTED_VERDICT_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Why a server should be marked `Down`.
@@ -72,8 +71,6 @@ pub struct SuspectTable {
     unit_confirmations: BTreeMap<ServerId, Weak<()>>,
     flapping_report_times: BTreeMap<ServerId, Duration>,
     warning_time: Option<Duration>,
-    /// The last unit whose slow verdicts were admitted under congestion, and since when.
-    congested_verdict: Option<(ServerId, Duration)>,
 }
 
 impl SuspectTable {
@@ -105,12 +102,6 @@ impl SuspectTable {
     pub fn list_flapping_servers(&self, now: Duration) -> Vec<ServerId> {
         let recent = self.flapping_report_times.iter().filter(|(_, time)| now < **time + FLAPPING_REPORT_LIFETIME);
         recent.map(|(server, _)| *server).collect()
-    }
-
-    /// Limits the slow verdicts in a congested pool to one failure unit per `CONGESTED_VERDICT_INTERVAL`.
-    pub fn admit_congested_verdict(&mut self, now: Duration, unit: ServerId) -> bool {
-        self.congested_verdict.take_if(|(_, time)| *time + CONGESTED_VERDICT_INTERVAL <= now);
-        self.congested_verdict.get_or_insert((unit, now)).0 == unit
     }
 
     /// Limits the rate of the warning that exclusion is paused.
@@ -193,7 +184,7 @@ impl SuspectTable {
     }
 
     /// Returns whether the last exclusion of `instance` was for lateness.
-    pub fn is_excluded_as_late(&self, instance: ServerInstance) -> bool {
+    fn is_excluded_as_late(&self, instance: ServerInstance) -> bool {
         let exclusion = self.exclusions.get(&instance.server);
         exclusion.is_some_and(|it| it.instance == instance && it.failure_kind == FailureKind::Late)
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState};
+use epochstore_protocol::{PoolMap, ServerId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -23,16 +23,14 @@ pub(crate) const LATE_ROUND_TRIP_MIN: Duration = LATENESS_ROUND_INTERVAL.saturat
 const WITNESS_LAG_MAX: usize = 3;
 /// A verdict needs this many more late rounds than others.
 const LATE_ROUND_COUNT_MIN: usize = 8;
+/// A verdict includes the servers of the same unit that have this many.
+const SIBLING_LATE_ROUND_COUNT_MIN: usize = 3;
 const WITNESS_COUNT_MIN: usize = 2;
 const WITNESS_COUNT_MAX: usize = 12;
 const WITNESS_LIFETIME_ROUND_COUNT: usize = 64;
 const REPORT_LIFETIME_ROUND_COUNT: usize = 40;
 /// With two pings per suspect and round, this bounds the traffic. Further reports are dropped, and come again.
 const SUSPECT_COUNT_MAX: usize = 128;
-/// A late server becomes slow only while at most one in this many failure units is then down or late.
-const AVOIDED_UNIT_FRACTION_DIVISOR: usize = 8;
-/// In a small pool, up to this many can be although they exceed the fraction: one per three units, and as many as may fail.
-const AVOIDED_UNIT_ALLOWANCE: usize = 3;
 /// A probe index has the target's id in this many low bits, and the round above them.
 const SERVER_BIT_COUNT: u32 = 32;
 
@@ -41,7 +39,7 @@ const SERVER_BIT_COUNT: u32 = 32;
 pub struct LatenessOutput {
     /// The pings to send.
     pub pings: Vec<Ping>,
-    /// The servers to exclude, the latest first. Each round repeats them until the map changes.
+    /// The servers to avoid. Each round repeats them, also once they are slow.
     pub late_servers: Vec<ServerId>,
 }
 
@@ -99,7 +97,7 @@ impl LatenessMonitor {
         rng: &mut impl Rng,
     ) -> Option<LatenessOutput> {
         let is_peer = |server| server != own_server && map.get_server(server).is_some_and(|entry| entry.is_reachable());
-        let (last_round, mut pings, mut late_servers) = (self.round, Vec::new(), Vec::new());
+        let (last_round, mut pings, mut late_units) = (self.round, Vec::new(), BTreeSet::new());
         let create_ping = |target: ServerId, relay| {
             let probe_index = (last_round + 1) << SERVER_BIT_COUNT | target.0 as usize;
             Ping { probe_index, target, relay }
@@ -120,11 +118,10 @@ impl LatenessMonitor {
             if is_refuted || !is_peer(server) || suspect.report_round + REPORT_LIFETIME_ROUND_COUNT <= last_round {
                 return false;
             }
-            if suspect.late_round_count == LATE_ROUND_COUNT_MIN {
-                late_servers.push((std::cmp::Reverse(lag), server));
-            }
+            late_units.extend((suspect.late_round_count == LATE_ROUND_COUNT_MIN).then(|| units.get_unit(server)));
             pings.push(create_ping(server, None));
-            pings.extend(prompt_witnesses.choose(rng).map(|(_, relay)| create_ping(server, Some(*relay))));
+            let relay = prompt_witnesses.choose(rng).filter(|_| !map.is_slow(server));
+            pings.extend(relay.map(|(_, relay)| create_ping(server, Some(*relay))));
             true
         });
         if self.suspects.is_empty() {
@@ -132,15 +129,17 @@ impl LatenessMonitor {
             return None;
         }
         if self.witnesses.len() < WITNESS_COUNT_MIN || last_round.is_multiple_of(WITNESS_LIFETIME_ROUND_COUNT) {
-            let candidates = map.iter_servers().map(|(server, _)| server).filter(|&server| is_peer(server));
+            let candidates = map.iter_servers().map(|(server, _)| server).filter(|&it| is_peer(it) && !map.is_slow(it));
             let witnesses = units.choose_outside_peers(own_server, candidates, WITNESS_COUNT_MAX, rng);
             self.witnesses = witnesses.into_iter().map(|id| (id, self.witnesses.get(&id).and_then(|it| *it))).collect();
         }
         let other_witnesses = self.witnesses.keys().filter(|witness| !self.suspects.contains_key(witness));
         pings.extend(other_witnesses.map(|&witness| create_ping(witness, None)));
         self.round += 1;
-        late_servers.sort_unstable();
-        Some(LatenessOutput { pings, late_servers: late_servers.into_iter().map(|(_, server)| server).collect() })
+        let late_suspects = self.suspects.iter().filter(|(server, suspect)| {
+            suspect.late_round_count >= SIBLING_LATE_ROUND_COUNT_MIN && late_units.contains(&units.get_unit(**server))
+        });
+        Some(LatenessOutput { pings, late_servers: late_suspects.map(|(&server, _)| server).collect() })
     }
 }
 
@@ -158,70 +157,8 @@ fn list_prompt_witnesses(
     if is_prompt { witnesses } else { Vec::new() }
 }
 
-/// Returns the new states of those `late_servers` that the leader avoids, within the budget of failure units.
-///
-/// The fragments of a `Down` server count as lost. So a server becomes `Slow` instead, if a stripe could otherwise have
-/// more down holders than parities. An excluded server counts as down until it is among `unused_servers`.
-pub fn choose_late_states(
-    map: &PoolMap,
-    units: &FailureUnits,
-    late_servers: &[ServerId],
-    unused_servers: &BTreeSet<ServerId>,
-) -> Vec<(ServerId, ServerState)> {
-    let (mut unit_sizes, mut down_counts) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
-    let mut remaining_units = BTreeSet::new();
-    for (server, entry) in map.iter_servers().filter(|(_, entry)| entry.has_started()) {
-        let is_down = match entry.state {
-            ServerState::Excluded => !unused_servers.contains(&server),
-            state => state == ServerState::Down,
-        };
-        if is_down || entry.is_reachable() {
-            *unit_sizes.entry(units.get_unit(server)).or_default() += 1;
-        }
-        if is_down {
-            *down_counts.entry(units.get_unit(server)).or_default() += 1;
-        }
-        if !matches!(entry.state, ServerState::Draining | ServerState::Excluded) {
-            remaining_units.insert(units.get_unit(server));
-        }
-    }
-    let server_count: usize = unit_sizes.values().sum();
-    // A group's members are spread evenly over the units, or in proportion to their sizes, or by weight within the table's limit.
-    let table_limit = map.table.as_ref().map_or(0, |table| table.get_domain_limits().member_count_max.into());
-    let common_limit = MEMBER_COUNT_MAX.div_ceil(remaining_units.len().max(1)).max(table_limit);
-    let count_holders_max =
-        |unit: &ServerId| common_limit.max((MEMBER_COUNT_MAX * unit_sizes[unit]).div_ceil(server_count));
-    let allowance = (unit_sizes.len() / 3).clamp(PARITY_COUNT_MIN, AVOIDED_UNIT_ALLOWANCE);
-    let avoided_count_max = allowance.max(unit_sizes.len() / AVOIDED_UNIT_FRACTION_DIVISOR);
-    let reachable = late_servers.iter().filter_map(|&server| {
-        map.get_server(server)
-            .filter(|entry| entry.is_reachable() && entry.has_started())
-            .map(|entry| (server, entry.state))
-    });
-    let slow = reachable.clone().filter(|(_, state)| *state == ServerState::Slow);
-    let slow_units = slow.map(|(server, _)| units.get_unit(server));
-    let mut avoided_units = BTreeSet::from_iter(slow_units.chain(down_counts.keys().copied()));
-    let choose_state = |(server, state): (ServerId, ServerState)| {
-        let (unit, mut new_counts) = (units.get_unit(server), down_counts.clone());
-        *new_counts.entry(unit).or_default() += 1;
-        let down_holder_count: usize = new_counts.iter().map(|(unit, count)| count_holders_max(unit).min(*count)).sum();
-        let new_state = if down_holder_count <= PARITY_COUNT_MIN {
-            down_counts = new_counts;
-            ServerState::Down
-        } else {
-            let is_allowed = avoided_units.contains(&unit) || avoided_units.len() < avoided_count_max;
-            let is_changed = state.is_up() && state != ServerState::Slow && !map.is_in_maintenance(server);
-            (is_allowed && is_changed).then_some(ServerState::Slow)?
-        };
-        avoided_units.insert(unit);
-        Some((server, new_state))
-    };
-    reachable.filter_map(choose_state).collect()
-}
-
 #[cfg(test)]
 mod tests {
-    use epochstore_protocol::{DomainLimits, TableChange};
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
@@ -269,67 +206,5 @@ mod tests {
         monitor.record_acknowledgment(usize::MAX << SERVER_BIT_COUNT | 5);
         monitor.poll_round(&map, &units, ServerId(0), &mut StdRng::seed_from_u64(1));
         assert_eq!(Vec::from_iter(monitor.suspects.keys().map(|server| server.0)), [5, 10, 15, 20, 25, 30, 35]);
-    }
-
-    /// Returns the servers that become down, and those that become slow.
-    fn choose_states(map: &PoolMap, late_servers: &[u32]) -> [Vec<u32>; 2] {
-        let late_servers = Vec::from_iter(late_servers.iter().copied().map(ServerId));
-        let states = choose_late_states(map, &FailureUnits::new(map), &late_servers, &BTreeSet::new());
-        [ServerState::Down, ServerState::Slow]
-            .map(|expected| states.iter().filter(|(_, state)| *state == expected).map(|(server, _)| server.0).collect())
-    }
-
-    #[test]
-    fn budget_counts_the_units_that_are_already_down() {
-        let cases = [(10, [vec![13], vec![1, 2]]), (20, [vec![1], vec![2]]), (40, [vec![1], vec![2, 13, 4]])];
-        for (domain_count, expected) in cases {
-            let mut map = build_map(40, domain_count);
-            map.servers[3].state = ServerState::Down;
-            let late_servers = if domain_count == 10 { [13, 1, 2, 3, 4, 5] } else { [1, 2, 3, 13, 4, 5] };
-            assert_eq!(choose_states(&map, &late_servers), expected, "domain_count={domain_count}");
-        }
-    }
-
-    #[test]
-    fn no_stripe_gets_more_down_holders_than_parities() {
-        // A stripe has two fragments in each of nine racks, one in each of 18, and six in each of three.
-        assert_eq!(choose_states(&build_map(27, 9), &[0, 9, 18, 1, 10, 19]), [vec![0, 9, 18], vec![1, 10, 19]]);
-        assert_eq!(choose_states(&build_map(36, 18), &[0, 18, 1, 19, 2]), [vec![0, 18, 1, 19], vec![2]]);
-        assert_eq!(choose_states(&build_map(12, 3), &[0, 3, 6, 9]), [vec![0, 3], vec![6, 9]]);
-        assert_eq!(choose_states(&build_map(8, 8), &[0, 1, 2]), [vec![0, 1], vec![]]);
-    }
-
-    #[test]
-    fn excluded_server_counts_as_down_until_it_is_unused() {
-        let mut map = build_map(18, 9);
-        map.servers[1].state = ServerState::Excluded;
-        assert_eq!(choose_states(&map, &[0, 9]), [vec![0], vec![9]]);
-        let late_servers = [0, 9].map(ServerId);
-        let states = choose_late_states(&map, &FailureUnits::new(&map), &late_servers, &[ServerId(1)].into());
-        assert_eq!(states, late_servers.map(|server| (server, ServerState::Down)));
-    }
-
-    #[test]
-    fn limit_of_a_weighted_table_raises_the_holders_per_domain() {
-        let mut map = build_map(36, 18);
-        assert_eq!(choose_states(&map, &[0, 18, 1]), [vec![0, 18, 1], vec![]]);
-        let domain_limits = DomainLimits { member_count_max: 2, replica_count_max: 1 };
-        map.change_table(&TableChange { map_version: map.version, domain_limits, rows: Vec::new() }).unwrap();
-        assert_eq!(choose_states(&map, &[0, 18, 1]), [vec![0, 18], vec![1]]);
-    }
-
-    #[test]
-    fn drained_domains_raise_the_holders_of_the_others() {
-        let mut map = build_map(36, 18);
-        [17, 35].into_iter().for_each(|index| map.servers[index].state = ServerState::Draining);
-        assert_eq!(choose_states(&map, &[0, 18, 1]), [vec![0, 18], vec![1]]);
-    }
-
-    #[test]
-    fn late_slow_servers_count_towards_the_budget_and_are_not_marked_again() {
-        let mut map = build_map(32, 32);
-        let states = [ServerState::Down, ServerState::Down, ServerState::Slow, ServerState::Slow];
-        map.servers.iter_mut().zip(states).for_each(|(entry, state)| entry.state = state);
-        assert_eq!(choose_states(&map, &[4, 5, 2]), [vec![], vec![4]]);
     }
 }

@@ -20,7 +20,7 @@ pub use delays::{ANSWER_DELAY_MAX, DelaySamples, DelayTable, RESPONSE_TIMEOUT_MI
 pub use exclusions::{FailureKind, SuspectTable};
 pub use failure_units::FailureUnits;
 pub use investigation::Investigation;
-pub use lateness::{LATENESS_ROUND_INTERVAL, LatenessMonitor, LatenessOutput, choose_late_states};
+pub use lateness::{LATENESS_ROUND_INTERVAL, LatenessMonitor, LatenessOutput};
 pub use outages::{OutageMessage, OutageMonitor, OutageOutput};
 pub use probes::{
     PROBE_INTERVAL, PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep, RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX,

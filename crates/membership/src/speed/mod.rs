@@ -2,6 +2,7 @@
 
 mod comparator;
 mod congestion;
+mod policy;
 mod probe_batches;
 mod quartiles;
 mod rates;
@@ -17,10 +18,11 @@ use epochstore_protocol::{DeviceCounters, ServerId, SlowCause, SlowEvidence, Tra
 
 pub use self::comparator::Summary;
 use self::comparator::{DELAY_SAMPLE_COUNT, PeerComparator};
+pub use self::policy::{PolicyContext, SlowMark, SpeedPolicy};
 pub use self::rates::compute_rate;
 use self::recovery::FailureHistory;
 pub use self::recovery::{FIRST_DELAY_MIN, is_recovered};
-pub use self::states::{choose_next_state, is_slow_state_allowed};
+pub use self::states::choose_next_state;
 
 /// The intervals between samples on a loaded server, and on one with a suspicion. Each varies by a third.
 pub const SAMPLE_INTERVALS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(80)];
@@ -52,6 +54,8 @@ pub struct SpeedState {
     counters: ServerCounters,
     sample_time: Duration,
     activity_deadline: Duration,
+    /// The last sample in which the pool was busy.
+    busy_time: Option<Duration>,
     /// Until then, the server probes as if it suspected packet loss.
     loss_test_deadline: Duration,
     /// The earliest time at which a suspicion starts another probing load.
@@ -94,6 +98,9 @@ impl SpeedState {
             (self.counters, self.activity_deadline) = (counters, now + ACTIVITY_DURATION);
         }
         let mut findings = self.comparator.find_evidence(now, now - self.sample_time);
+        if self.is_pool_busy() {
+            self.busy_time = Some(now);
+        }
         findings.retain(|&(device_index, evidence)| {
             !self.evidence.contains_key(&device_index) && self.evidence.insert(device_index, evidence).is_none()
         });
@@ -197,6 +204,11 @@ impl SpeedState {
     /// Returns whether the peers have recently differed so much that comparisons are unreliable.
     pub fn is_pool_congested(&self) -> bool {
         self.comparator.congestion.is_congested()
+    }
+
+    /// Returns the time since the pool was last busy.
+    pub fn get_idle_duration(&self, now: Duration) -> Duration {
+        self.busy_time.map_or(Duration::MAX, |time| now.saturating_sub(time))
     }
 
     /// Returns whether a change of speed would now interrupt a job.

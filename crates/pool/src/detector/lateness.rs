@@ -29,8 +29,7 @@ fn run_round(node: &Arc<Node>) -> Option<()> {
     }
     let Some(voter) = node.voter.get_voter().filter(|_| !late_servers.is_empty()) else { return Some(()) };
     if let Some(leader) = voter.get_leader() {
-        let (node, instances) = (node.clone(), late_servers.iter().filter_map(|&id| map.get_instance(id)).collect());
-        tokio::spawn(async move { leader.exclude_late_servers(&node, instances).await });
+        leader.handle_late_servers(node, &late_servers);
     } else if let Some(leader) = node.view.get_leader()
         && map.find_server(&leader.address).is_some_and(|(server, _)| late_servers.contains(&server))
     {

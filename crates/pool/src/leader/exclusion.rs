@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::{FailureKind, RESPONSE_TIMEOUT_MIN, choose_late_states};
+use epochstore_membership::{FailureKind, RESPONSE_TIMEOUT_MIN};
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use futures::future::join_all;
@@ -48,11 +48,11 @@ impl Leader {
             let _confirmation = confirmation;
             let mut failed_servers = self.find_failed_servers(&node, report).await.unwrap_or_default();
             failed_servers.retain(|&failed| node.view.get_reachable_address(failed).is_some());
-            // A late server is slow because stripes need its fragments. That still holds once its delay exceeds every timeout.
+            // A late server stays slow while it answers, even if its delay exceeds every timeout.
             failed_servers.retain(|failed| {
                 let late_slow = self.find_late_slow_server(&node, failed.server);
-                failure_kind != FailureKind::Silent
-                    || late_slow.is_none_or(|(_, address)| !node.detector.is_answering_late(&address))
+                !matches!(failure_kind, FailureKind::Silent | FailureKind::Unreachable)
+                    || late_slow.is_none_or(|address| !node.detector.is_answering_late(&address))
             });
             if failed_servers.is_empty() {
                 drop(unit_confirmation);
@@ -63,53 +63,11 @@ impl Leader {
         });
     }
 
-    /// Marks as many of `late_instances` down or slow as the budget allows. The monitor repeats its verdict, so one can be dropped.
-    pub(crate) async fn exclude_late_servers(&self, node: &Node, late_instances: Vec<ServerInstance>) {
-        let Ok(_exclusive) = self.lateness_lock.try_lock() else { return };
-        let Ok(map) = run_with_timeout(LEADER_TIMEOUT, self.read_latest_map()).await else { return };
-        let Some(own_instance) = node.view.get_instance() else { return };
-        let current = late_instances.into_iter().filter(|&late| map.get_instance(late.server) == Some(late));
-        let late_servers = Vec::from_iter(current.map(|late| late.server));
-        let unused_servers = self.machine.read_state(crate::PoolState::list_unused_servers);
-        let states = choose_late_states(&map, &node.detector.delays.get_units(&map), &late_servers, &unused_servers);
-        let apply_state = async |(server, state)| match map.get_instance(server) {
-            Some(late) if state == ServerState::Slow => self.mark_late_server_slow(node, late).await,
-            Some(late) if self.is_exclusion_allowed(node, server) => {
-                self.mark_down(node, late, own_instance.server, FailureKind::Late).await;
-            }
-            _ => {}
-        };
-        join_all(states.into_iter().map(apply_state)).await;
-    }
-
-    async fn mark_late_server_slow(&self, node: &Node, late: ServerInstance) {
-        tracing::warn!(server = %late.server, "marking a late server slow");
-        self.suspects.lock().record_exclusion(node.detector.delays.get_time(), late, FailureKind::Late);
-        if let Err(error) = self.change_membership(MembershipChange::MarkSlow(late, ServerState::Slow)).await {
-            tracing::warn!(server = %late.server, %error, "cannot mark a server slow");
-        }
-    }
-
-    /// Returns the instance and the address of `server`, if it is slow and its last exclusion was for lateness.
-    fn find_late_slow_server(&self, node: &Node, server: ServerId) -> Option<(ServerInstance, String)> {
+    /// Returns the address of `server`, if it is slow for lateness.
+    fn find_late_slow_server(&self, node: &Node, server: ServerId) -> Option<String> {
         let map = node.view.get_map()?;
         let entry = map.get_server(server).filter(|entry| entry.state == ServerState::Slow)?;
-        let instance =
-            map.get_instance(server).filter(|&instance| self.suspects.lock().is_excluded_as_late(instance))?;
-        Some((instance, entry.address.clone()))
-    }
-
-    /// Returns whether `server` must stay slow for lateness, of which it need not have evidence itself. The conditions of
-    /// its return are those of a readmission.
-    pub(super) async fn is_still_late(&self, node: &Arc<Node>, server: ServerId) -> bool {
-        let Some((instance, address)) = self.find_late_slow_server(node, server) else { return false };
-        let delays = &node.detector.delays;
-        let is_due = self.suspects.lock().get_witnesses(delays.get_time(), instance).is_some();
-        if !is_due || !is_answering_within(node, &address, RESPONSE_TIMEOUT_MIN).await {
-            return true;
-        }
-        self.suspects.lock().record_readmission(delays.get_time(), instance);
-        false
+        self.speed_policy.lock().is_held_as_late(&map, server).then(|| entry.address.clone())
     }
 
     async fn mark_down(&self, node: &Node, failed: ServerInstance, reporter: ServerId, failure_kind: FailureKind) {

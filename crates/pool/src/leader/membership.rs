@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, Incarnation, PoolMap, Result, ServerInstance, ServerState};
+use epochstore_protocol::{Error, Incarnation, PoolMap, Result, ServerId, ServerInstance, ServerState};
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -78,47 +78,65 @@ impl Leader {
             interval = if is_burst { interval * 2 } else { Duration::ZERO };
             interval = interval.clamp(VERSION_INTERVAL_MIN, VERSION_INTERVAL_MAX);
             let earliest_time = commit_time.map_or_else(Instant::now, |time| time + interval);
-            let batch = self.collect_batch(first, &mut queue, earliest_time).await;
+            let batch = self.collect_batch(node, first, &mut queue, earliest_time).await;
             let (mut changes, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let change_count = changes.len();
-            // Placement gives every server about as much of the indexes as this one has.
-            if node.get_index_bytes.get().is_some_and(|get_bytes| get_bytes() >= DEFERRING_INDEX_BYTES_MIN)
-                && let Ok(map) = self.get_map()
-            {
+            if let Ok(map) = self.get_map() {
                 let arrivals = Vec::from_iter(changes.iter().filter_map(|change| find_arrival(&map, change)));
-                changes.extend(arrivals.into_iter().map(MembershipChange::DeferLeadership));
+                let is_late = |arrival: &&ServerInstance| {
+                    map.get_instance(arrival.server) == Some(**arrival)
+                        && self.speed_policy.lock().is_held_as_late(&map, arrival.server)
+                };
+                changes.extend(
+                    arrivals.iter().filter(is_late).map(|&it| MembershipChange::MarkSlow(it, ServerState::Slow)),
+                );
+                if has_large_indexes(node) {
+                    changes.extend(arrivals.into_iter().map(MembershipChange::DeferLeadership));
+                }
             }
-            let result = self.commit_operation(Operation::ChangeMembership(changes)).await.map(drop);
+            let result = self.commit_membership(changes).await;
             commit_time = Some(Instant::now());
-            if let (Ok(()), Ok(map)) = (&result, self.get_map()) {
-                tracing::info!(map_version = %map.version, change_count, "changed the pool map");
-            }
             senders.into_iter().for_each(|sender| drop(sender.send(result.clone())));
         }
     }
 
+    /// Commits `changes` as one map version.
+    pub(super) async fn commit_membership(&self, changes: Vec<MembershipChange>) -> Result<()> {
+        let change_count = changes.len();
+        self.commit_operation(Operation::ChangeMembership(changes)).await?;
+        tracing::info!(map_version = %self.get_map()?.version, change_count, "changed the pool map");
+        Ok(())
+    }
+
     async fn collect_batch(
         &self,
+        node: &Node,
         first: QueuedChange,
         queue: &mut mpsc::Receiver<QueuedChange>,
         earliest_time: Instant,
     ) -> Vec<QueuedChange> {
-        let latest_time = Instant::now() + BATCH_DELAY_MAX;
-        let server_count = self.get_map().map_or(0, |map| map.servers.len());
+        let (latest_time, map) = (Instant::now() + BATCH_DELAY_MAX, self.get_map().ok());
+        let server_count = map.as_ref().map_or(0, |map| map.servers.len());
         let (mut batch, mut registered, mut has_failure) = (Vec::new(), BTreeSet::new(), false);
+        let (mut readmitted, mut down_siblings) = (BTreeSet::new(), BTreeSet::new());
         let mut next = Some(first);
         while let Some(queued) = next {
             match queued.0 {
                 MembershipChange::Register { previous, .. } => drop(registered.insert(previous.server)),
+                MembershipChange::Readmit(instance) => {
+                    readmitted.insert(instance.server);
+                    down_siblings.extend(map.iter().flat_map(|map| list_down_siblings(node, map, instance.server)));
+                }
                 MembershipChange::MarkDown(_)
                 | MembershipChange::MarkDownWithinFraction(_)
                 | MembershipChange::SetSpeed(..)
                 | MembershipChange::MarkSlow(..) => has_failure = true,
-                MembershipChange::Readmit(_) | MembershipChange::DeferLeadership(_) => {}
+                MembershipChange::DeferLeadership(_) => {}
             }
             batch.push(queued);
             let deadline = if has_failure || registered.len() == server_count {
                 earliest_time
+            } else if registered.is_empty() && !down_siblings.is_subset(&readmitted) {
+                latest_time
             } else {
                 (Instant::now() + BATCH_IDLE_TIMEOUTS[usize::from(batch.len() > 1)]).min(latest_time).max(earliest_time)
             };
@@ -141,6 +159,19 @@ impl Leader {
             let _ = timeout(ANNOUNCEMENT_INTERVAL, extension).await;
         }
     }
+}
+
+/// Returns whether copying an index would pause its group noticeably. Placement gives every server about as much of the
+/// indexes as this one has.
+pub(super) fn has_large_indexes(node: &Node) -> bool {
+    node.get_index_bytes.get().is_some_and(|get_bytes| get_bytes() >= DEFERRING_INDEX_BYTES_MIN)
+}
+
+/// Returns the down servers of the failure unit of `server`. A readmission waits for theirs.
+fn list_down_siblings(node: &Node, map: &PoolMap, server: ServerId) -> Vec<ServerId> {
+    let units = node.detector.delays.get_units(map);
+    let down_servers = map.iter_servers().filter(|(_, entry)| entry.state == ServerState::Down && entry.has_started());
+    down_servers.map(|(other, _)| other).filter(|&other| units.get_unit(other) == units.get_unit(server)).collect()
 }
 
 /// Returns the instance that `change` adds to `map`. A repeated request adds none.

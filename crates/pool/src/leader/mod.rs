@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use epochstore_membership::SuspectTable;
+use epochstore_membership::speed::SpeedPolicy;
 use epochstore_protocol::{
     CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, Ticket, UpdateAttempt,
     VOTER_COUNT,
@@ -61,10 +62,9 @@ pub(crate) struct Leader {
     suspects: Mutex<SuspectTable>,
     /// Held from the checks of an administrator's change of the map until its commit.
     exclusion_lock: tokio::sync::Mutex<()>,
-    /// Held from the checks of a change of a server's speed until its commit.
-    speed_lock: tokio::sync::Mutex<()>,
-    /// Held from the check of the budget for late servers until the commit.
-    lateness_lock: tokio::sync::Mutex<()>,
+    speed_policy: Mutex<SpeedPolicy>,
+    /// Signalled after `speed_policy` has recorded a request.
+    speed_requested: Notify,
     horizons: horizons::HorizonQueue,
     /// Signalled after a request that can create a pin with an earlier expiry time.
     pin_created: Notify,
@@ -100,8 +100,8 @@ impl Leader {
             changes,
             suspects: Mutex::default(),
             exclusion_lock: tokio::sync::Mutex::default(),
-            speed_lock: tokio::sync::Mutex::default(),
-            lateness_lock: tokio::sync::Mutex::default(),
+            speed_policy: Mutex::default(),
+            speed_requested: Notify::new(),
             horizons: horizons::HorizonQueue::default(),
             pin_created: Notify::new(),
             pin_renewals: Mutex::new(abandoned_pins::PinRenewals::new(Instant::now())),
@@ -134,6 +134,7 @@ impl Leader {
             self.track_unused_servers(node),
             self.maintain_poll_sets(node),
             self.maintain_table(node),
+            self.maintain_speeds(node),
             run_expiry
         );
     }

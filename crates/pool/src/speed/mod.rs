@@ -25,8 +25,8 @@ use self::recovery::{load_link, request_link_load, wait_for_recovery};
 use crate::datagram::{Body, send_datagram};
 use crate::node::Node;
 
-/// The interval between requests to the leader, once the map has the server as slow or returning.
-const REPORT_INTERVAL: Duration = Duration::from_millis(300);
+/// The interval between the repetitions of a request to the leader.
+const REPORT_INTERVAL: Duration = Duration::from_millis(600);
 /// The `ioctl` that returns when the kernel received a socket's last datagram.
 const SIOCGSTAMPNS: libc::Ioctl = 0x8907;
 
@@ -102,6 +102,11 @@ impl SpeedMonitor {
         self.state.lock().extend_activity(self.get_time());
     }
 
+    /// Returns the time since this server last found the pool busy.
+    pub fn get_idle_duration(&self) -> Duration {
+        self.state.lock().get_idle_duration(self.get_time())
+    }
+
     fn get_time(&self) -> Duration {
         self.start_time.elapsed()
     }
@@ -110,7 +115,7 @@ impl SpeedMonitor {
 pub(crate) async fn monitor_speed(node: Arc<Node>, source: Arc<dyn SpeedSource>) -> Result<()> {
     let monitor = &node.speed;
     assert!(monitor.source.set(source.clone()).is_ok(), "a server has one data plane");
-    let (mut timer_delay, mut report_time) = (None, Instant::now());
+    let (mut timer_delay, mut last_report) = (None, None);
     loop {
         let counters = source.get_counters();
         let (plan, findings) = monitor.state.lock().add_sample(monitor.get_time(), counters, timer_delay);
@@ -120,7 +125,7 @@ pub(crate) async fn monitor_speed(node: Arc<Node>, source: Arc<dyn SpeedSource>)
         send_batches(&node, plan);
         let link_test = monitor.state.lock().begin_link_test(monitor.get_time());
         link_test.into_iter().for_each(|cause| request_link_load(&node, cause));
-        let is_reporting = report_speed(&node, &mut report_time).is_some();
+        let is_reporting = report_speed(&node, &mut last_report).is_some();
         timer_delay = if plan == ProbePlan::IDLE && !is_reporting {
             monitor.idle_tick.notified().await;
             None
@@ -176,20 +181,24 @@ fn choose_fast_peers(node: &Node, count: usize) -> Vec<(ServerId, String)> {
     peers.into_iter().map(|peer| (peer, map.servers[peer.0 as usize].address.clone())).collect()
 }
 
-/// Asks the leader for the state that the evidence calls for. Returns `None` if there is nothing to ask.
-fn report_speed(node: &Arc<Node>, report_time: &mut Instant) -> Option<()> {
+/// Asks the leader for the state that the evidence calls for. Returns the cause, if it asks to be marked slow.
+fn report_speed(node: &Arc<Node>, last_report: &mut Option<(Instant, MapVersion, bool)>) -> Option<SlowCause> {
     let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
     let entry = map.get_server(server).filter(|entry| entry.state.is_up() && !map.is_in_maintenance(server))?;
-    let cause = node.speed.get_evidence(None).map(|evidence| evidence.cause);
-    choose_next_state(entry.state, cause.is_some())?;
-    if !entry.state.avoids_leadership() || report_time.elapsed() >= REPORT_INTERVAL {
-        *report_time = Instant::now();
-        let report = Body::Speed(SpeedMessage::Report { server, changed_version: entry.changed_version, cause });
-        let leader = node.view.get_leader()?;
+    let (cause, changed_version) =
+        (node.speed.get_evidence(None).map(|evidence| evidence.cause), entry.changed_version);
+    choose_next_state(entry.state, cause.is_some()).filter(|_| cause.is_some() || node.detector.is_link_stable())?;
+    let is_repetition = last_report.is_some_and(|(time, version, has_cause)| {
+        (version, has_cause) == (changed_version, cause.is_some()) && time.elapsed() < REPORT_INTERVAL
+    });
+    if !is_repetition && let Some(leader) = node.view.get_leader() {
+        *last_report = Some((Instant::now(), changed_version, cause.is_some()));
+        let report = Body::Speed(SpeedMessage::Report { server, changed_version, cause });
         // Copies make up for a lossy link.
-        crate::datagram::send_to_all(node, [leader.address.as_str(); 3], report);
+        let copy_count = if cause.is_some() { 3 } else { 1 };
+        crate::datagram::send_to_all(node, std::iter::repeat_n(leader.address.as_str(), copy_count), report);
     }
-    Some(())
+    cause
 }
 
 /// Handles the datagram that `socket` has received last.
@@ -212,8 +221,7 @@ pub(crate) fn handle_message(node: &Arc<Node>, socket: &impl AsRawFd, sender: &s
         SpeedMessage::LoadLink { is_upload } => drop(tokio::spawn(load_link(node.clone(), sender.into(), is_upload))),
         SpeedMessage::Report { server, changed_version, cause } => {
             let Some(leader) = node.voter.get_voter().and_then(|voter| voter.get_leader()) else { return };
-            let node = node.clone();
-            tokio::spawn(async move { leader.handle_speed_report(&node, server, changed_version, cause).await });
+            leader.handle_speed_report(node, server, changed_version, cause);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Servers and racks whose packets wait in a long queue. With `--no-capture`, the tests print the figures of
 //! `journal/late-servers.md`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -60,12 +61,12 @@ impl Faults for Queues {
     }
 }
 
-/// Runs until `end_time`, and requires that no other server is ever down. Returns for how long a late server was in the pool.
+/// Runs until `end_time`, and requires that no other server is ever avoided. Returns for how long a late server was in use.
 fn run_late_servers(pool: &mut Pool, end_time: Duration, queues: &Queues, label: &str) -> Duration {
     let mut member_duration = Duration::ZERO;
     while pool.now < end_time {
         pool.run_step(queues);
-        let is_member = queues.iter_late_servers().any(|server| !pool.is_down(server));
+        let is_member = queues.iter_late_servers().any(|server| !pool.is_avoided(server));
         member_duration += STEP * u32::from(is_member && FAULT_TIMES.contains(&pool.now));
     }
     for &(server, failure_kind) in &pool.exclusions {
@@ -89,7 +90,7 @@ fn check_sweep(groups: &[Range<u32>]) {
             assert!(queues.iter_late_servers().all(|server| server != pool.leader), "{label}");
         }
         run_late_servers(&mut pool, FAULT_TIMES.end + 17 * SECOND, &queues, &label);
-        assert!(queues.iter_late_servers().all(|server| !pool.is_down(server)), "not readmitted; {label}");
+        assert!(queues.iter_late_servers().all(|server| !pool.is_avoided(server)), "not readmitted; {label}");
         assert_eq!(pool.count_measuring_voters(), 0, "{label}");
     }
 }
@@ -145,5 +146,67 @@ fn nobody_is_excluded_if_everybody_is_late_and_the_pings_are_bounded() {
         run_late_servers(&mut pool, FAULT_TIMES.end, &queues, &label);
         assert_eq!(pool.exclusions, [], "{label}");
         assert!(pool.lateness_ping_count < 60 * 1000, "ping_count={} {label}", pool.lateness_ping_count);
+    }
+}
+
+/// During each checkpoint, the servers of three racks of 32 become late one after another, until they are avoided. Without
+/// load they are prompt.
+struct StarvedRacks {
+    /// By server of those racks.
+    delays: BTreeMap<ServerId, Duration>,
+}
+
+impl StarvedRacks {
+    const PERIOD: Duration = Duration::from_secs(45);
+    const BUSY_DURATION: Duration = Duration::from_secs(25);
+
+    fn get_phase(now: Duration) -> Duration {
+        Duration::from_millis((now.as_millis() % Self::PERIOD.as_millis()) as u64)
+    }
+
+    fn advance_delays(&mut self, pool: &Pool) {
+        let phase = Self::get_phase(pool.now);
+        for (&server, delay) in &mut self.delays {
+            let is_loaded = (SECOND * (server.0 % 7)..Self::BUSY_DURATION).contains(&phase) && !pool.is_avoided(server);
+            *delay = if is_loaded { (*delay + STEP / 3).min(3 * SECOND) } else { delay.saturating_sub(STEP / 2) };
+        }
+    }
+}
+
+impl Faults for StarvedRacks {
+    fn is_lost(&self, _: Duration, _: ServerId, _: ServerId, _: &mut StdRng) -> bool {
+        false
+    }
+
+    fn get_idle_duration(&self, now: Duration) -> Duration {
+        Self::get_phase(now).saturating_sub(Self::BUSY_DURATION)
+    }
+
+    fn get_delay(&self, _: Duration, sender: ServerId, _: ServerId) -> Duration {
+        self.delays.get(&sender).copied().unwrap_or_default()
+    }
+}
+
+#[test]
+fn racks_that_are_late_only_under_load_cost_few_maps_and_are_never_down() {
+    for seed in 0..2 {
+        let servers = [2, 11, 23].into_iter().flat_map(|rack| rack * RACK_SIZE..(rack + 1) * RACK_SIZE).map(ServerId);
+        let mut racks = StarvedRacks { delays: servers.map(|server| (server, Duration::ZERO)).collect() };
+        let (mut pool, mut map_counts) = (Pool::new(seed, 32 * RACK_SIZE), Vec::new());
+        for checkpoint in 1..=3 {
+            let (first_version, mut previous_count) = (pool.map.version, 0);
+            while pool.now < StarvedRacks::PERIOD * checkpoint {
+                racks.advance_delays(&pool);
+                pool.run_step(&racks);
+                let count = racks.delays.keys().filter(|&&server| pool.is_avoided(server)).count();
+                assert!(count >= previous_count || !racks.get_idle_duration(pool.now).is_zero(), "seed={seed}");
+                assert!(racks.delays.keys().all(|&server| !pool.is_down(server)), "seed={seed}");
+                previous_count = count;
+            }
+            map_counts.push(pool.map.version.0 - first_version.0);
+        }
+        println!("map_counts={map_counts:?} seed={seed}");
+        assert!(pool.exclusions.iter().all(|(server, _)| racks.delays.contains_key(server)), "seed={seed}");
+        assert!((2..=5).contains(&map_counts[0]) && map_counts.iter().sum::<u64>() <= 11, "{map_counts:?} seed={seed}");
     }
 }

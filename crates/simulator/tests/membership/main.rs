@@ -54,7 +54,7 @@ fn iter_sweep() -> impl Iterator<Item = Flapping> {
 fn run_until(pool: &mut Pool, end_time: Duration, faults: &impl Faults, faulty_servers: Range<u32>, label: &str) {
     while pool.now < end_time {
         pool.run_step(faults);
-        let excluded = (0..SERVER_COUNT).find(|id| !faulty_servers.contains(id) && pool.is_down(ServerId(*id)));
+        let excluded = (0..SERVER_COUNT).find(|id| !faulty_servers.contains(id) && pool.is_avoided(ServerId(*id)));
         assert_eq!(excluded, None, "a healthy server is down at now={:?}; {label}", pool.now);
     }
 }
@@ -65,7 +65,7 @@ fn run_flapping(pool: &mut Pool, fault: &Flapping) -> Vec<Duration> {
     run_until(pool, FAULT_TIMES.start, fault, 0..0, &label);
     while pool.now < FAULT_TIMES.end {
         run_until(pool, pool.now + STEP, fault, fault.servers.clone(), &label);
-        let is_any_member = fault.servers.clone().any(|id| !pool.is_down(ServerId(id)));
+        let is_any_member = fault.servers.clone().any(|id| !pool.is_avoided(ServerId(id)));
         samples.push(Sample { is_link_up: fault.is_link_up(pool.now), is_any_member });
     }
     compute_stalls(&samples)
@@ -88,7 +88,7 @@ fn flapping_server_or_rack_stalls_a_job_briefly_and_returns_afterwards() {
             assert_eq!(pool.suspects.list_flapping_servers(pool.now), expected, "{label}");
         }
         run_until(&mut pool, FAULT_TIMES.end + 17 * SECOND, &fault, fault.servers.clone(), &label);
-        assert!(fault.servers.clone().all(|id| !pool.is_down(ServerId(id))), "not readmitted; {label}");
+        assert!(fault.servers.clone().all(|id| !pool.is_avoided(ServerId(id))), "not readmitted; {label}");
     }
 }
 
@@ -200,7 +200,7 @@ fn flapping_rack_with_a_short_service_is_excluded_on_a_loaded_host() {
             Flapping { servers: RACK, outage: 2 * SECOND, service: [SECOND / 10, SECOND * 2 / 5][seed as usize % 2] };
         let (mut pool, faults) =
             (Pool::from_seed(seed), LoadedHost(fault, Pauses::from_seed(seed, |_| SECOND * 3 / 10)));
-        while pool.now < 55 * SECOND && !RACK.clone().all(|id| pool.is_down(ServerId(id))) {
+        while pool.now < 55 * SECOND && !RACK.clone().all(|id| pool.is_avoided(ServerId(id))) {
             let end_time = pool.now + STEP;
             run_until(&mut pool, end_time, &faults, RACK, &format!("seed={seed}"));
         }

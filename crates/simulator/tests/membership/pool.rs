@@ -1,17 +1,18 @@
 //! A pool of servers that run the `membership` crate, on a virtual clock and a lossy network.
 //!
-//! Investigations, confirmations, outage and lateness monitors, readmission delays and clock rounds are the product's. No
+//! Investigations, confirmations, outage and lateness monitors, the speed policy, readmission delays and clock rounds are the product's. No
 //! host refuses connections. The pool service commits at once, and a voter that finds its leader failed or late succeeds it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_membership::speed::{PolicyContext, SpeedPolicy};
 use epochstore_membership::{
     ANSWER_DELAY_MAX, Confirmation, ConfirmationEvidence, DelaySamples, DelayTable, FailureKind, FailureUnits,
     Investigation, LATENESS_ROUND_INTERVAL, LatenessMonitor, OutageMessage, OutageMonitor, PROBE_INTERVAL,
-    PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep, RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX, SuspectTable,
-    choose_late_states, choose_probe_target, draw_probe_interval,
+    PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep, RANDOM_PROBE_TICK_COUNT, RESPONSE_TIMEOUT_MIN, SUSPECT_PROBE_INDEX,
+    SuspectTable, choose_probe_target, draw_probe_interval,
 };
 use epochstore_protocol::{
     ClockReading, DownCounts, Incarnation, MapVersion, PoolId, PoolMap, PoolParameters, ServerEntry, ServerId,
@@ -29,6 +30,7 @@ pub const FIRST_LEADER: ServerId = VOTERS[0];
 const VOTERS: [ServerId; 5] = [ServerId(0), ServerId(5), ServerId(13), ServerId(17), ServerId(21)];
 /// Stands for the lateness monitor in a ping.
 const MONITOR_TASK_ID: u64 = 0;
+const POLICY_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_COUNT_MAX: u32 = 8;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -37,6 +39,10 @@ pub trait Faults {
     fn is_lost(&self, now: Duration, sender: ServerId, receiver: ServerId, rng: &mut StdRng) -> bool;
     fn is_paused(&self, _now: Duration, _server: ServerId) -> bool {
         false
+    }
+    /// Returns the time since the pool was last busy.
+    fn get_idle_duration(&self, _now: Duration) -> Duration {
+        Duration::MAX
     }
     /// Returns the time that a packet takes in addition to one step.
     fn get_delay(&self, _now: Duration, _sender: ServerId, _receiver: ServerId) -> Duration {
@@ -67,6 +73,7 @@ pub enum Message {
     FlappingReport,
     LateReport(ServerId),
     ReadmissionRequest,
+    RecoveryReport(MapVersion),
     ClockRequest {
         nonce: u64,
     },
@@ -131,7 +138,8 @@ pub struct Pool {
     pub map: PoolMap,
     pub leader: ServerId,
     pub suspects: SuspectTable,
-    /// Every exclusion so far.
+    speed_policy: SpeedPolicy,
+    /// Every exclusion or slow mark so far.
     pub exclusions: Vec<(ServerId, FailureKind)>,
     pub lateness_ping_count: usize,
     /// Off, it gives the figures for silence detection alone in `journal/flapping-links.md`.
@@ -190,6 +198,7 @@ impl Pool {
             map,
             leader: FIRST_LEADER,
             suspects,
+            speed_policy: SpeedPolicy::default(),
             exclusions: Vec::new(),
             lateness_ping_count: 0,
             has_outage_monitors,
@@ -206,6 +215,10 @@ impl Pool {
 
     pub fn is_down(&self, server: ServerId) -> bool {
         !is_reachable(&self.map, server)
+    }
+
+    pub fn is_avoided(&self, server: ServerId) -> bool {
+        self.is_down(server) || self.map.is_slow(server)
     }
 
     pub fn count_measuring_voters(&self) -> usize {
@@ -233,9 +246,13 @@ impl Pool {
             if server.map.version < self.map.version && !faults.is_lost(self.now, self.leader, server.id, &mut self.rng)
             {
                 server.map = self.map.clone();
+                server.delays.get_units(&server.map);
             }
             // Timers go first, which is the worse order for a server that resumes.
             self.run_timers(server);
+            if server.id == self.leader && self.now.as_millis().is_multiple_of(POLICY_INTERVAL.as_millis()) {
+                self.run_speed_policy(server, faults);
+            }
             while let Some((sender, samples, message)) = server.inbox.pop_front() {
                 server.delays.merge_samples(self.now, samples);
                 self.handle_message(server, sender, message, faults);
@@ -290,24 +307,41 @@ impl Pool {
         server.next_lateness_time = Some(self.now + LATENESS_ROUND_INTERVAL);
         self.lateness_ping_count += output.pings.len();
         output.pings.into_iter().for_each(|ping| self.send_ping(server, MONITOR_TASK_ID, ping));
-        let servers = match server.id == self.leader {
-            // The simulation has no slow state, so it marks those servers down too.
-            true => Vec::from_iter(
-                choose_late_states(&self.map, &self.units, &output.late_servers, &Default::default())
-                    .into_iter()
-                    .map(|(late, _)| late),
-            ),
-            false => output.late_servers,
-        };
-        self.apply_verdict(server.id, &servers, FailureKind::Late);
+        self.apply_verdict(server.id, &output.late_servers, FailureKind::Late);
     }
 
-    /// The leader marks `failed_servers` down. Another voter succeeds the leader if that is among them.
+    fn run_speed_policy(&mut self, leader: &Server, faults: &impl Faults) {
+        let (now, unused_servers) = (self.now, &Default::default());
+        let (is_congested, idle_duration) = (leader.delays.is_pool_congested(now), faults.get_idle_duration(now));
+        let context =
+            PolicyContext { now, map: &self.map, units: &self.units, unused_servers, is_congested, idle_duration };
+        let marks = self.speed_policy.take_marks(context);
+        let returning_servers = self.speed_policy.list_returning_units(context).concat();
+        let is_late = |&id: &ServerId| faults.get_delay(now, id, leader.id) >= RESPONSE_TIMEOUT_MIN;
+        if !marks.is_empty() {
+            assert!(marks.iter().all(|mark| mark.state == ServerState::Slow), "marks={marks:?}");
+            self.exclusions.extend(marks.iter().map(|mark| (mark.server, FailureKind::Late)));
+            self.set_states(marks.iter().map(|mark| mark.server), ServerState::Slow);
+        } else if returning_servers.iter().any(is_late) {
+            self.apply_verdict(
+                leader.id,
+                &Vec::from_iter(returning_servers.into_iter().filter(is_late)),
+                FailureKind::Late,
+            );
+        } else if !returning_servers.is_empty() {
+            returning_servers.iter().for_each(|&server| self.speed_policy.record_return(now, server));
+            self.set_states(returning_servers, ServerState::Up);
+        }
+    }
+
+    /// The leader avoids `failed_servers`. Another voter succeeds the leader if that is among them.
     fn apply_verdict(&mut self, voter: ServerId, failed_servers: &[ServerId], failure_kind: FailureKind) {
-        if voter == self.leader {
+        if voter == self.leader && failure_kind == FailureKind::Late {
+            failed_servers.iter().for_each(|&late| self.speed_policy.record_late_server(self.now, &self.map, late));
+        } else if voter == self.leader {
             failed_servers.iter().for_each(|&failed| self.mark_down(failed, failure_kind));
         } else if failed_servers.contains(&self.leader) {
-            (self.leader, self.suspects) = (voter, SuspectTable::default());
+            (self.leader, self.suspects, self.speed_policy) = (voter, SuspectTable::default(), SpeedPolicy::default());
         }
     }
 
@@ -345,6 +379,9 @@ impl Pool {
         }
         if !is_reachable(&server.map, server.id) && server.outages.is_link_stable(self.now) {
             self.send_message(server, self.leader, Message::ReadmissionRequest);
+        } else if server.map.is_slow(server.id) && server.outages.is_link_stable(self.now) {
+            let changed_version = server.map.servers[server.id.0 as usize].changed_version;
+            self.send_message(server, self.leader, Message::RecoveryReport(changed_version));
         }
     }
 
@@ -473,6 +510,10 @@ impl Pool {
                     self.add_task(server, suspect, TaskKind::Confirmation(confirmation), Duration::ZERO);
                 }
             }
+            Message::RecoveryReport(changed_version) => {
+                self.speed_policy.record_report(self.now, &self.map, sender, changed_version, None);
+            }
+            Message::FlappingReport if self.speed_policy.is_held_as_late(&self.map, sender) => {}
             Message::FlappingReport => {
                 self.suspects.record_flapping(self.now, sender);
                 self.mark_down(sender, FailureKind::Flapping);
@@ -490,7 +531,8 @@ impl Pool {
                 let is_due = self.is_down(sender) && self.suspects.get_witnesses(self.now, instance).is_some();
                 if is_due && round_trip < round_trip_max {
                     self.suspects.record_readmission(self.now, instance);
-                    self.set_state(sender, ServerState::Up);
+                    let is_late = self.speed_policy.is_held_as_late(&self.map, sender);
+                    self.set_states([sender], if is_late { ServerState::Slow } else { ServerState::Up });
                 }
             }
         }
@@ -500,13 +542,16 @@ impl Pool {
         if !self.is_down(server) && DownCounts::new(&self.map, &[server]).is_within_limit() {
             self.suspects.record_exclusion(self.now, self.map.get_instance(server).unwrap(), failure_kind);
             self.exclusions.push((server, failure_kind));
-            self.set_state(server, ServerState::Down);
+            self.set_states([server], ServerState::Down);
         }
     }
 
-    fn set_state(&mut self, server: ServerId, state: ServerState) {
-        self.map.version.0 += 1;
-        self.map.servers[server.0 as usize].state = state;
+    fn set_states(&mut self, servers: impl IntoIterator<Item = ServerId>, state: ServerState) {
+        self.map.version = self.map.get_next_version();
+        for server in servers {
+            let entry = &mut self.map.servers[server.0 as usize];
+            (entry.state, entry.changed_version) = (state, self.map.version);
+        }
     }
 }
 
