@@ -87,7 +87,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         self.id, self.step, self.epoch = identity = native.get_identity()
         _attached_handles.setdefault(identity, None)
         self._handle = native.export_handle()
-        self._variable_names: list[str] | None = None
+        self._variable_names: dict[str, None] | None = None
         self._attributes: dict[str | None, dict[str, Any]] | None = None
         self._set_native(native)
         get_process_state().track_reader(self, native)
@@ -145,17 +145,15 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         except NotFoundError:
             # The same error reports a deleted container, so only the list of names proves the variable's absence.
             with report_deleted_container(self):
-                if name in iter(self):
+                if name in self._load_variable_names():
                     raise
             raise
 
     def __iter__(self) -> Iterator[str]:
-        if self._variable_names is None:
-            self._variable_names = [variable.name for variable in self.list_variables()]
-        return iter(self._variable_names)
+        return iter(self._load_variable_names())
 
     def __len__(self) -> int:
-        return sum(1 for _ in self)
+        return len(self._load_variable_names())
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Checkpoint) and self.__dask_tokenize__() == other.__dask_tokenize__()
@@ -174,6 +172,11 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
 
     def _attach_native(self) -> _native.Reader:
         return _attach_reader(self.pool._get_native(), self._handle)
+
+    def _load_variable_names(self) -> dict[str, None]:
+        if self._variable_names is None:
+            self._variable_names = dict.fromkeys(variable.name for variable in self.list_variables())
+        return self._variable_names
 
     def _raise_get_error(self) -> None:
         if self._get_error is not None:

@@ -267,11 +267,14 @@ impl CheckpointWriter {
             .into_iter()
             .map(|(name, definition)| validate_variable(name, definition))
             .collect::<Result<Vec<_>>>()?;
+        let mut definitions = None;
         for attribute in &mut attributes {
             attribute.validate()?;
             if let Some(name) = attribute.variable.as_ref().filter(|_| attribute.name == FILL_VALUE_ATTRIBUTE) {
-                let definition = match variables.iter().find(|(defined, _)| **defined == **name) {
-                    Some((_, definition)) => definition.clone(),
+                let definitions =
+                    definitions.get_or_insert_with(|| HashMap::<_, _>::from_iter(variables.iter().rev().cloned()));
+                let definition = match definitions.get(name.as_str()) {
+                    Some(definition) => definition.clone(),
                     None => self.load_variable(name).await?.definition,
                 };
                 attribute.value = normalize_fill_attribute(name, &definition, &attribute.value)?;

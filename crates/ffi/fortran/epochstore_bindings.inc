@@ -494,6 +494,15 @@ module epochstore_bindings
       integer(c_size_t), intent(out) :: count
     end function
 
+    integer(c_int) function c_select_attributes(checkpoint, variable, list, count) &
+        bind(c, name='epochstore_select_attributes')
+      import
+      integer(c_int64_t), value :: checkpoint
+      type(c_ptr), value :: variable
+      type(c_ptr), intent(out) :: list
+      integer(c_size_t), intent(out) :: count
+    end function
+
     integer(c_int) function c_find_attribute(checkpoint, variable, name, attribute) &
         bind(c, name='epochstore_find_attribute')
       import

@@ -179,23 +179,17 @@ contains
     type(attribute_t), pointer :: attributes(:)
     type(c_ptr) :: list
     type(c_ptr), allocatable :: addresses(:)
-    integer(c_size_t) :: count, index, name_count
+    type(arena_t) :: arena
+    integer(c_size_t) :: count, index
     integer(c_int) :: code
-    code = c_list_attributes(checkpoint, list, count)
+    code = c_select_attributes(checkpoint, arena%store_text(variable), list, count)
     if (code == EPOCHSTORE_OK) then
       call c_f_pointer(list, attributes, [count])
-      allocate (addresses(count))
-      name_count = 0
+      allocate (addresses(count), names(count))
       do index = 1, count
-        if (c_associated(attributes(index)%variable) .neqv. present(variable)) cycle
-        if (present(variable)) then
-          if (read_text(attributes(index)%variable) /= variable) cycle
-        end if
-        name_count = name_count + 1
-        addresses(name_count) = attributes(index)%name
+        addresses(index) = attributes(index)%name
       end do
-      allocate (names(name_count))
-      code = copy_texts(addresses(:name_count), names)
+      code = copy_texts(addresses, names)
     end if
     call report_status(code, status)
   end subroutine

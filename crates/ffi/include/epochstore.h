@@ -515,6 +515,12 @@ int epochstore_set_attributes(epochstore_handle checkpoint, const struct epochst
 // is valid until the checkpoint is closed.
 int epochstore_list_attributes(epochstore_handle checkpoint, const struct epochstore_attribute **list, size_t *count);
 
+// Like `epochstore_list_attributes`, for only those of `variable`, or of the checkpoint if that is NULL.
+int epochstore_select_attributes(epochstore_handle checkpoint,
+                                 const char *variable,
+                                 const struct epochstore_attribute **list,
+                                 size_t *count);
+
 // Finds an attribute of `variable`, or of the checkpoint if that is NULL. Its pointers are valid until the checkpoint
 // is closed.
 int epochstore_find_attribute(epochstore_handle checkpoint,

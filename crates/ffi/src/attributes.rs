@@ -1,5 +1,6 @@
 //! Attributes of a checkpoint or of its variables.
 
+use std::collections::HashMap;
 use std::ffi::{c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ptr::null;
@@ -21,6 +22,14 @@ use crate::status::{Result, reject_argument, run_call};
 unsafe impl Send for Attribute {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Attribute {}
+
+/// The attributes of one variable, or those of the checkpoint.
+#[derive(Default)]
+pub(crate) struct AttributeTable {
+    list: Vec<Attribute>,
+    /// The index of each name in `list`.
+    indexes: HashMap<String, usize>,
+}
 
 impl Attribute {
     /// Requires the crate's contract for the pointers in `self`.
@@ -98,6 +107,23 @@ fn load_attributes(reader: &Reader) -> Result<&[Attribute]> {
     })
 }
 
+/// Returns `None` if `variable` has no attributes.
+fn load_attribute_table<'a>(reader: &'a Reader, variable: Option<&str>) -> Result<Option<&'a AttributeTable>> {
+    if reader.attributes_by_variable.get().is_none() {
+        let mut tables = HashMap::<_, AttributeTable>::new();
+        for attribute in load_attributes(reader)? {
+            // SAFETY: the listed names are texts in the reader's arena.
+            let (variable, name) =
+                unsafe { (read_optional_text("variable", attribute.variable)?, read_text("name", attribute.name)?) };
+            let table = tables.entry(variable.map(str::to_owned)).or_default();
+            table.indexes.entry(name.to_owned()).or_insert(table.list.len());
+            table.list.push(*attribute);
+        }
+        reader.attributes_by_variable.get_or_init(|| tables);
+    }
+    Ok(reader.attributes_by_variable.get().and_then(|tables| tables.get(&variable.map(str::to_owned))))
+}
+
 /// Sets `count` attributes of an attempt. Any process may repeat an identical value.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_set_attributes(checkpoint: Handle, list: *const Attribute, count: usize) -> c_int {
@@ -119,6 +145,21 @@ pub extern "C" fn epochstore_list_attributes(
     run_call(|| export_list(load_attributes(&*get_reader(checkpoint)?)?, list, count))
 }
 
+/// Like `epochstore_list_attributes`, for only those of `variable`, or of the checkpoint if that is NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_select_attributes(
+    checkpoint: Handle,
+    variable: *const c_char,
+    list: Option<&mut MaybeUninit<*const Attribute>>,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> c_int {
+    run_call(|| {
+        // SAFETY: the crate's contract.
+        let (reader, variable) = (get_reader(checkpoint)?, unsafe { read_optional_text("variable", variable) }?);
+        export_list(load_attribute_table(&reader, variable)?.map_or(&[], |table| &table.list), list, count)
+    })
+}
+
 /// Finds an attribute of `variable`, or of the checkpoint if that is NULL. Its pointers are valid until the checkpoint
 /// is closed.
 #[unsafe(no_mangle)]
@@ -128,16 +169,15 @@ pub unsafe extern "C" fn epochstore_find_attribute(
     name: *const c_char,
     attribute: Option<&mut MaybeUninit<Attribute>>,
 ) -> c_int {
-    // SAFETY: the crate's contract. The listed names are texts in the reader's arena.
+    // SAFETY: the crate's contract.
     run_call(|| unsafe {
-        let read_key =
-            |variable, name| -> Result<_> { Ok((read_optional_text("variable", variable)?, read_text("name", name)?)) };
-        let (reader, key) = (get_reader(checkpoint)?, read_key(variable, name)?);
-        let has_key = |listed: &&Attribute| read_key(listed.variable, listed.name).is_ok_and(|other| other == key);
-        let found = load_attributes(&reader)?.iter().find(has_key).ok_or_else(|| {
-            let owner = key.0.map_or(String::new(), |name| format!("variable {name:?} in "));
+        let reader = get_reader(checkpoint)?;
+        let (variable, name) = (read_optional_text("variable", variable)?, read_text("name", name)?);
+        let table = load_attribute_table(&reader, variable)?;
+        let found = table.and_then(|table| Some(&table.list[*table.indexes.get(name)?])).ok_or_else(|| {
+            let owner = variable.map_or(String::new(), |name| format!("variable {name:?} in "));
             let step = reader.checkpoint.get_step();
-            Error::NotFound(format!("attribute {:?} of {owner}the checkpoint at step {step}", key.1))
+            Error::NotFound(format!("attribute {name:?} of {owner}the checkpoint at step {step}"))
         })?;
         reset_output("attribute", attribute, *found).map(drop)
     })

@@ -13,6 +13,7 @@ use epochstore_files::{File, FileSystem};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arena::CachedList;
+use crate::attributes::AttributeTable;
 use crate::exit::{sync_file, sync_files_at_exit};
 use crate::metadata::{Attribute, Variable};
 use crate::status::{Failure, Result, is_process_claimed, reject_argument, run_call};
@@ -38,6 +39,9 @@ pub(crate) struct Reader {
     pub(crate) checkpoint: Blocking<CheckpointReader>,
     pub(crate) variable_list: CachedList<Variable>,
     pub(crate) attribute_list: CachedList<Attribute>,
+    /// The index of each name in `variable_list`. The first search builds it.
+    pub(crate) variable_indexes: OnceLock<HashMap<String, usize>>,
+    pub(crate) attributes_by_variable: OnceLock<HashMap<Option<String>, AttributeTable>>,
     pub(crate) exchange: Mutex<Option<GetExchange>>,
     /// The first failure of the start of a get, other than a refused argument.
     pub(crate) start_failure: OnceLock<Failure>,
@@ -47,7 +51,17 @@ pub(crate) struct Reader {
 impl Reader {
     pub(crate) fn new(checkpoint: Blocking<CheckpointReader>) -> Arc<Self> {
         let (variable_list, attribute_list, exchange, start_failure, variables) = Default::default();
-        Arc::new(Self { checkpoint, variable_list, attribute_list, exchange, start_failure, variables })
+        let (variable_indexes, attributes_by_variable) = Default::default();
+        Arc::new(Self {
+            checkpoint,
+            variable_list,
+            attribute_list,
+            variable_indexes,
+            attributes_by_variable,
+            exchange,
+            start_failure,
+            variables,
+        })
     }
 
     /// Returns when every started get has released its buffer. An unfinished exchange fails.

@@ -171,9 +171,13 @@ pub unsafe extern "C" fn epochstore_find_variable(
         // SAFETY: the crate's contract.
         let (reader, name) = (get_reader(checkpoint)?, unsafe { read_text("name", name) }?);
         check_fill_value(&reader.open_variable(name)?)?;
-        // SAFETY: the names are texts in the reader's arena.
-        let has_name = |listed: &&Variable| unsafe { read_text("name", listed.name) }.is_ok_and(|text| text == name);
-        let found = load_variables(&reader)?.iter().find(has_name).expect("a variable that opens is listed");
+        let variables = load_variables(&reader)?;
+        let indexes = reader.variable_indexes.get_or_init(|| {
+            // SAFETY: the names are texts in the reader's arena.
+            let read_name = |listed: &Variable| unsafe { read_text("name", listed.name) }.ok().map(str::to_owned);
+            variables.iter().zip(0..).filter_map(|(listed, index)| Some((read_name(listed)?, index))).collect()
+        });
+        let found = &variables[*indexes.get(name).expect("a variable that opens is listed")];
         reset_output("variable", variable, *found).map(drop)
     })
 }

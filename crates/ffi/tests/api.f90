@@ -157,6 +157,8 @@ contains
     call check_condition(size(names) == 1 .and. names(1) == 'labels', 'variable list')
     call epochstore_list_attributes(checkpoint, names)
     call check_condition(size(names) == 2 .and. names(2) == 'list', 'attribute list')
+    call epochstore_list_attributes(checkpoint, names, 'absent')
+    call check_condition(size(names) == 0, 'attribute list of a variable without any')
     call epochstore_close(checkpoint)
   end subroutine
 
