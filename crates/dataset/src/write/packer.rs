@@ -7,7 +7,7 @@
 //! stored unit has none: it waits for later puts, which would wait for its memory.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use epochstore_client::{DataTracker, Reservation, Result, Stream, WriteBudget};
@@ -34,6 +34,8 @@ pub(super) struct PipelineLoad {
     pub(super) unencoded_count: AtomicUsize,
     /// The stored units that are being written.
     in_flight_count: AtomicUsize,
+    /// Whether a stored unit has been written. Until then, an idle link does not show that it is faster than the encoder.
+    has_written_unit: AtomicBool,
 }
 
 pub(super) struct Packer {
@@ -61,7 +63,8 @@ pub(super) struct Packer {
 impl PipelineLoad {
     /// Returns the effort with which the rank finishes soonest. `journal/stream-format.md` has the measurements.
     fn choose_effort(&self, (logical_bytes, stored_bytes): (u64, u64)) -> Effort {
-        let is_encoder_behind = self.unencoded_count.load(Ordering::Relaxed) > 1;
+        let is_encoder_behind =
+            self.unencoded_count.load(Ordering::Relaxed) > 1 && self.has_written_unit.load(Ordering::Relaxed);
         match self.in_flight_count.load(Ordering::Relaxed) {
             BUSY_UNIT_COUNT.. => Effort::Balanced,
             0 if is_encoder_behind && logical_bytes < PROFITABLE_RATIO_MIN * stored_bytes => Effort::Constant,
@@ -147,6 +150,7 @@ impl Packer {
             let write_unit = async |(index, parts): (u64, Vec<Bytes>)| {
                 stream.write_unit(index, parts.into_iter().map(|part| tracker.track_data(part)).collect()).await?;
                 load.in_flight_count.fetch_sub(1, Ordering::Relaxed);
+                load.has_written_unit.store(true, Ordering::Relaxed);
                 Ok(())
             };
             try_join_all(Vec::from_iter(units.into_iter().map(write_unit))).await.map(drop)
@@ -254,5 +258,18 @@ impl Packer {
             "unit {index} must start at its boundary"
         );
         self.finished.push((index, parts));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compression_is_given_up_only_after_the_link_has_overtaken_the_encoder() {
+        let (load, recent_bytes) = (PipelineLoad { unencoded_count: 2.into(), ..Default::default() }, (150, 100));
+        assert_eq!(load.choose_effort(recent_bytes), Effort::Fast);
+        load.has_written_unit.store(true, Ordering::Relaxed);
+        assert_eq!(load.choose_effort(recent_bytes), Effort::Constant);
     }
 }
