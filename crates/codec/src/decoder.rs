@@ -4,6 +4,7 @@ use crate::element::Element;
 use crate::entropy::SectionReader;
 use crate::format::{Header, Method, check_field};
 use crate::instruction_set::InstructionSet;
+use crate::lengths::LengthCoder;
 use crate::packing::{GroupBuffers, PADDING_BYTES, count_words, read_fields, unpack_groups};
 use crate::predictor::Predictor;
 use crate::{BLOCK_BYTES_MAX, reserve_slice};
@@ -31,6 +32,7 @@ pub struct Decoder {
     /// The widths of words, or a byte plane.
     section: Vec<u8>,
     group_buffers: GroupBuffers,
+    length_coder: LengthCoder,
     section_reader: SectionReader,
 }
 
@@ -92,6 +94,16 @@ impl Decoder {
                 let widths = reserve_slice(&mut self.section, words.len());
                 length += self.section_reader.read_section(body, widths)?;
                 length += read_fields::<E, true>(instruction_set, &input[length..], widths, words)?;
+            }
+            Method::PackedLengths | Method::CodedLengths => {
+                let coder = &mut self.length_coder;
+                let deltas = coder.reserve_deltas::<E>(words.len());
+                length += match method {
+                    Method::CodedLengths => self.section_reader.read_section(body, deltas)?,
+                    _ => coder.unpack_deltas(instruction_set, input, &mut self.group_buffers)?,
+                };
+                length +=
+                    coder.read_residuals::<E>(instruction_set, &input[length..], predictor.level_length, words)?;
             }
             Method::Planes => {
                 let plane = reserve_slice(&mut self.section, element_count);

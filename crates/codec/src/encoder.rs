@@ -4,10 +4,11 @@ use crate::element::{Element, ElementType};
 use crate::entropy::{Search, SectionWriter, get_section_bound};
 use crate::format::{HEADER_BYTES, Header, Method, PREDICTOR_BYTES};
 use crate::instruction_set::InstructionSet;
+use crate::lengths::LengthCoder;
 use crate::packing::{GroupBuffers, count_words, measure_words, pack_groups, write_fields};
 use crate::predictor::{Mapping, Predictor};
 use crate::sampling::{BATCH_LENGTH, Sampler};
-use crate::{BLOCK_BYTES_MAX, BlockLayout, reserve_slice};
+use crate::{BLOCK_BYTES_MAX, BlockLayout, is_tile_narrow, reserve_slice};
 
 /// A block stays raw unless compression saves its length divided by this, because a raw block is cheaper to read.
 const SAVING_DIVISOR: usize = 32;
@@ -41,6 +42,7 @@ pub struct Encoder {
     /// The widths of words, or a byte plane.
     section: Vec<u8>,
     group_buffers: GroupBuffers,
+    length_coder: LengthCoder,
     section_writer: SectionWriter,
     candidate: Vec<u8>,
     /// Starts with the shortest candidate of the current block.
@@ -85,13 +87,13 @@ impl Encoder {
 
     fn try_methods<E: Element>(&mut self, block: &[u8], layout: BlockLayout, effort: Effort) {
         let elements = bytemuck::cast_slice(&block[..block.len() - block.len() % size_of::<E>()]);
-        let (method, sample_count) = match effort {
-            Effort::Max => (Method::Words, 1024),
-            Effort::Balanced => (Method::Words, 96),
-            _ => (Method::Groups, 48),
-        };
         // Sampling must not dominate the time of a small block.
-        let batch_count = (sample_count.min(elements.len() / 16) / BATCH_LENGTH).max(1);
+        let sample_count = match effort {
+            Effort::Max => 1024.min(elements.len() / 16),
+            Effort::Balanced => 96.min(elements.len() / 32),
+            _ => 48.min(elements.len() / 64),
+        };
+        let batch_count = (sample_count / BATCH_LENGTH).max(1);
         let predictor = self.instruction_set.run_kernel(
             #[inline(always)]
             || {
@@ -110,10 +112,20 @@ impl Encoder {
             },
         );
         let Some(predictor) = predictor else { return };
+        let is_narrow = is_tile_narrow(size_of::<E>(), predictor.level_length, elements.len());
+        let method = match (effort, is_narrow) {
+            (Effort::Fast, false) => Method::Groups,
+            (Effort::Fast, true) => Method::PackedLengths,
+            (Effort::Balanced, true) => Method::CodedLengths,
+            _ => Method::Words,
+        };
         self.try_method::<E>(block, &predictor, method);
         if effort == Effort::Max {
             let identity = Predictor { mapping: Mapping::Integer, shift: 0, orders: [0; 3], ..predictor };
             self.try_method::<E>(block, &predictor, Method::Groups);
+            if is_narrow {
+                self.try_method::<E>(block, &predictor, Method::CodedLengths);
+            }
             self.try_method::<E>(block, &predictor, Method::Planes);
             self.try_method::<E>(block, &identity, Method::Planes);
             if layout.element_type != ElementType::Integer8 {
@@ -136,8 +148,8 @@ impl Encoder {
             },
         );
 
-        // Widths add at most an eighth, and the constant covers headers, padding and the framing of eight sections.
-        let output = reserve_slice(&mut self.candidate, get_section_bound(block.len() + block.len() / 8) + 1024);
+        // Widths or lengths add at most a quarter, and the constant covers headers, padding and the framing of eight sections.
+        let output = reserve_slice(&mut self.candidate, get_section_bound(block.len() + block.len() / 4) + 1024);
         predictor.write_bytes(&mut output[HEADER_BYTES..]);
         output[HEADER_BYTES + PREDICTOR_BYTES..][..tail.len()].copy_from_slice(tail);
         let mut length = HEADER_BYTES + PREDICTOR_BYTES + tail.len();
@@ -151,6 +163,17 @@ impl Encoder {
                 measure_words::<E>(instruction_set, words, widths);
                 length += self.section_writer.write_section(Search::Runs, widths, &mut output[length..]);
                 length += write_fields::<E, true>(instruction_set, words, widths, &mut output[length..]);
+            }
+            Method::PackedLengths | Method::CodedLengths => {
+                let coder = &mut self.length_coder;
+                let deltas = coder.compute_deltas::<E>(instruction_set, words, predictor.level_length);
+                length += match method {
+                    Method::CodedLengths => {
+                        self.section_writer.write_section(Search::Runs, deltas, &mut output[length..])
+                    }
+                    _ => coder.pack_deltas(instruction_set, &mut self.group_buffers, &mut output[length..]),
+                };
+                length += coder.write_residuals::<E>(instruction_set, words, &mut output[length..]);
             }
             Method::Planes => {
                 let plane = reserve_slice(&mut self.section, elements.len() / size_of::<E>());

@@ -35,6 +35,10 @@ pub(crate) enum Method {
     Words = 2,
     /// One section per byte of a residual, lowest first, with that byte of every residual.
     Planes = 3,
+    /// The packed deltas of the residuals' bit lengths, then the fields; see `lengths.rs`. It is new in format 7.
+    PackedLengths = 4,
+    /// The same, with the deltas in a section.
+    CodedLengths = 5,
 }
 
 #[derive(Clone, Copy)]
@@ -54,7 +58,14 @@ impl Header {
     pub(crate) fn parse_bytes(input: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let (&[method, element_size, checksum @ ..], rest) =
             input.split_first_chunk::<HEADER_BYTES>().ok_or(DecodeError::Truncated)?;
-        let methods = [Method::Constant, Method::Groups, Method::Words, Method::Planes];
+        let methods = [
+            Method::Constant,
+            Method::Groups,
+            Method::Words,
+            Method::Planes,
+            Method::PackedLengths,
+            Method::CodedLengths,
+        ];
         let header = Self {
             method: methods[check_field("method", method.into(), |index| index < methods.len())?],
             element_size: check_field("element size", element_size.into(), |size| matches!(size, 1 | 2 | 4 | 8))?,

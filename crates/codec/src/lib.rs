@@ -25,6 +25,7 @@ mod encoder;
 mod entropy;
 mod format;
 mod instruction_set;
+mod lengths;
 mod packing;
 mod predictor;
 mod sampling;
@@ -51,6 +52,13 @@ pub struct BlockLayout {
     pub row_length: usize,
     /// The rows per level, or 0 if the block is one level.
     pub row_count: usize,
+}
+
+/// Returns whether a block stores the bit length of each residual, which makes up for the cost of its many edge elements.
+///
+/// That takes longer than a shared width, and smaller elements would gain less than their lengths cost.
+pub fn is_tile_narrow(element_size: usize, level_length: usize, element_count: usize) -> bool {
+    element_size >= 4 && level_length <= 256 && element_count >= 4 * level_length
 }
 
 /// Returns the first `length` items of `buffer`, which grows if necessary. Their values are unspecified.

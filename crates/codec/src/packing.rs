@@ -121,7 +121,7 @@ fn get_field_length<E: Element, const IS_EXACT: bool>(width: u8) -> usize {
 }
 
 #[inline(always)]
-fn get_low_mask(bit_count: u32) -> u64 {
+pub(crate) fn get_low_mask(bit_count: u32) -> u64 {
     !u64::MAX.unbounded_shl(bit_count)
 }
 
@@ -146,25 +146,7 @@ pub(crate) fn write_fields<E: Element, const IS_EXACT: bool>(
                 }
                 *word = field;
             }
-            let (output, _) = output.as_chunks_mut::<8>();
-            // `pending` has the bits before `position` in its word of `output`.
-            let (mut pending, mut position) = (0u64, 0usize);
-            let spans = words.as_chunks::<SPAN_WORD_COUNT>().0.iter().zip(widths.as_chunks::<SPAN_WORD_COUNT>().0);
-            for (fields, widths) in spans {
-                if *widths == [0; SPAN_WORD_COUNT] {
-                    continue;
-                }
-                for (&field, &width) in fields.iter().zip(widths) {
-                    let (index, offset) = (position / 64, position % 64);
-                    pending |= field << offset;
-                    output[index] = pending.to_le_bytes();
-                    position += get_field_length::<E, IS_EXACT>(width);
-                    let overflow = (field >> 1) >> (63 - offset);
-                    pending = std::hint::select_unpredictable(position / 64 == index, pending, overflow);
-                }
-            }
-            output[position / 64] = pending.to_le_bytes();
-            position.div_ceil(8)
+            concatenate_fields(words, widths, get_field_length::<E, IS_EXACT>, output)
         },
     )
 }
@@ -183,21 +165,7 @@ pub(crate) fn read_fields<E: Element, const IS_EXACT: bool>(
             if u32::from(width_max) > E::BITS {
                 return Err(DecodeError::InvalidField { name: "width", value: width_max.into() });
             }
-            let mut position = 0;
-            let spans =
-                words.as_chunks_mut::<SPAN_WORD_COUNT>().0.iter_mut().zip(widths.as_chunks::<SPAN_WORD_COUNT>().0);
-            for (fields, widths) in spans {
-                if *widths == [0; SPAN_WORD_COUNT] {
-                    continue;
-                }
-                for (field, &width) in fields.iter_mut().zip(widths) {
-                    let Some(bytes) = input.get(position / 8..position / 8 + 16) else {
-                        return Err(DecodeError::Truncated);
-                    };
-                    *field = (bytemuck::pod_read_unaligned::<u128>(bytes) >> (position % 8)) as u64;
-                    position += get_field_length::<E, IS_EXACT>(width);
-                }
-            }
+            let length = split_fields(input, widths, get_field_length::<E, IS_EXACT>, words)?;
             // The masks remove the bits of later fields, and the stale contents of skipped spans.
             for (word, &width) in words.iter_mut().zip(widths) {
                 let (field, mask) = (*word, get_low_mask(width.into()));
@@ -206,8 +174,63 @@ pub(crate) fn read_fields<E: Element, const IS_EXACT: bool>(
                     *word |= (field.wrapping_shr(lane * u32::from(width)) & mask) << (lane * E::BITS);
                 }
             }
-            let length = position.div_ceil(8);
-            if length + PADDING_BYTES > input.len() { Err(DecodeError::Truncated) } else { Ok(length) }
+            Ok(length)
         },
     )
+}
+
+/// Writes `fields` without gaps, and returns their length. `get_length` maps a width to the bits of its field, and 0 to 0.
+#[inline(always)]
+pub(crate) fn concatenate_fields(
+    fields: &[u64],
+    widths: &[u8],
+    get_length: impl Fn(u8) -> usize,
+    output: &mut [u8],
+) -> usize {
+    let (output, _) = output.as_chunks_mut::<8>();
+    // `pending` has the bits before `position` in its word of `output`.
+    let (mut pending, mut position) = (0u64, 0usize);
+    let spans = fields.as_chunks::<SPAN_WORD_COUNT>().0.iter().zip(widths.as_chunks::<SPAN_WORD_COUNT>().0);
+    for (fields, widths) in spans {
+        if *widths == [0; SPAN_WORD_COUNT] {
+            continue;
+        }
+        for (&field, &width) in fields.iter().zip(widths) {
+            let (index, offset) = (position / 64, position % 64);
+            pending |= field << offset;
+            output[index] = pending.to_le_bytes();
+            position += get_length(width);
+            let overflow = (field >> 1) >> (63 - offset);
+            pending = std::hint::select_unpredictable(position / 64 == index, pending, overflow);
+        }
+    }
+    output[position / 64] = pending.to_le_bytes();
+    position.div_ceil(8)
+}
+
+/// Reverses [`concatenate_fields`], except that the bits above each field's length are unspecified. `input` ends with
+/// [`PADDING_BYTES`].
+#[inline(always)]
+pub(crate) fn split_fields(
+    input: &[u8],
+    widths: &[u8],
+    get_length: impl Fn(u8) -> usize,
+    fields: &mut [u64],
+) -> Result<usize, DecodeError> {
+    let mut position = 0;
+    let spans = fields.as_chunks_mut::<SPAN_WORD_COUNT>().0.iter_mut().zip(widths.as_chunks::<SPAN_WORD_COUNT>().0);
+    for (fields, widths) in spans {
+        if *widths == [0; SPAN_WORD_COUNT] {
+            continue;
+        }
+        for (field, &width) in fields.iter_mut().zip(widths) {
+            let Some(bytes) = input.get(position / 8..position / 8 + 16) else {
+                return Err(DecodeError::Truncated);
+            };
+            *field = (bytemuck::pod_read_unaligned::<u128>(bytes) >> (position % 8)) as u64;
+            position += get_length(width);
+        }
+    }
+    let length = position.div_ceil(8);
+    if length + PADDING_BYTES > input.len() { Err(DecodeError::Truncated) } else { Ok(length) }
 }

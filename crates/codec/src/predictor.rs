@@ -118,10 +118,11 @@ impl Predictor {
                 }
             });
             for pass in 1..orders[1] + 1 {
+                // One loop over all levels is vectorized even if they are short.
+                subtract_predecessors(source, target, row_length.min(source.len()), row_length);
                 for (source, target) in source.chunks(level_length).zip(target.chunks_mut(level_length)) {
                     let edge_length = (pass * row_length).min(source.len());
                     target[..edge_length].copy_from_slice(&source[..edge_length]);
-                    subtract_predecessors(source, target, edge_length, row_length);
                 }
                 std::mem::swap(&mut source, &mut target);
             }
@@ -191,7 +192,7 @@ fn subtract_predecessors<E: Element>(source: &[E], target: &mut [E], first_index
 
 /// Adds `values[index - stride]` to `values[index]`, in ascending order.
 #[inline(always)]
-fn add_predecessors<E: Element>(values: &mut [E], stride: usize) {
+pub(crate) fn add_predecessors<E: Element>(values: &mut [E], stride: usize) {
     let mut rows = values.chunks_mut(stride);
     let Some(mut previous_row) = rows.next() else { return };
     for row in rows {

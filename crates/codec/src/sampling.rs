@@ -223,9 +223,15 @@ fn add_costs<E: Element>(
         }
         stride *= order_max + 1;
     }
-    for (cost, residuals) in costs.as_flattened_mut().as_flattened_mut().iter_mut().zip(vectors) {
-        for residual in residuals {
-            *cost += residual.encode_zigzag().get_bit_length();
-        }
+    let mut lengths = [[0u8; BATCH_LENGTH]; ORDER_TABLE_LENGTH];
+    for (length, residual) in lengths.as_flattened_mut().iter_mut().zip(vectors.as_flattened()) {
+        *length = residual.encode_zigzag().get_bit_length() as u8;
+    }
+    for (cost, lengths) in costs.as_flattened_mut().as_flattened_mut().iter_mut().zip(&lengths) {
+        // This sum of the bytes takes fewer instructions than a reduction of a vector. No lane overflows.
+        let halves: [u64; 2] = bytemuck::cast(*lengths);
+        let sum = halves[0].wrapping_add(halves[1]);
+        let pairs = (sum & 0x00ff_00ff_00ff_00ff).wrapping_add(sum >> 8 & 0x00ff_00ff_00ff_00ff);
+        *cost += (pairs.wrapping_mul(0x0001_0001_0001_0001) >> 48) as u32;
     }
 }

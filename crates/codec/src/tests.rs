@@ -70,7 +70,9 @@ fn list_features(stored: &[u8], block_length: usize) -> Vec<String> {
 }
 
 /// Raw; 4 methods of 4 sizes; 3 mappings with and without a shift; 4, 4 and 2 orders.
-const FEATURE_COUNT: usize = 1 + 16 + 6 + 10;
+const FORMAT_6_FEATURE_COUNT: usize = 1 + 16 + 6 + 10;
+/// Also 2 methods of 2 sizes.
+const FEATURE_COUNT: usize = FORMAT_6_FEATURE_COUNT + 4;
 
 fn decode_to_vector(decoder: &mut Decoder, stored: &[u8], length: usize) -> Result<Vec<u8>, DecodeError> {
     let mut output = vec![0xa5; length + 1];
@@ -180,13 +182,46 @@ fn typical_fields_reach_their_ratios() {
     check_ratio("flags", ElementType::Integer8, 3.5, &|_, noise| (noise > 0.5).into());
 }
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/format-6.txt");
-
-/// Each line of the file has a block's length, its CRC-32C and its stored bytes, all in hexadecimal. Never change a line.
 #[test]
-fn blocks_of_format_6_decode() {
+fn the_edges_of_a_narrow_tile_widen_no_other_residual() {
+    // Each row is constant, so only the first of its five residuals has any bits.
+    let rng = &mut StdRng::seed_from_u64(0);
+    let block = Vec::from_iter((0..240).flat_map(|_| rng.random::<[u8; 4]>().repeat(5)));
+    let layout = BlockLayout { element_type: ElementType::Integer32, row_length: 5, row_count: 5 };
+    for effort in COMPRESSING_EFFORTS {
+        let ratio = block.len() as f64 / Encoder::new().encode_block(&block, layout, effort).len() as f64;
+        assert!(ratio >= 3.0, "ratio={ratio} with {effort:?}");
+    }
+}
+
+#[test]
+fn narrow_tiles_of_the_most_irregular_lengths_fit_the_buffers() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    for (element_type, element_count) in [(ElementType::Integer32, BLOCK_BYTES_MAX / 4), (ElementType::Integer64, 101)]
+    {
+        let values = (0..element_count).map(|_| rng.random::<u64>() >> 32 >> rng.random_range(0..32) | 1);
+        let block =
+            Vec::from_iter(values.flat_map(|value| value.to_le_bytes().into_iter().take(element_type.get_size())));
+        for effort in COMPRESSING_EFFORTS {
+            let layout = BlockLayout { element_type, row_length: 5, row_count: 5 };
+            let stored = Encoder::new().encode_block(&block, layout, effort).to_vec();
+            assert!(decode_to_vector(&mut Decoder::new(), &stored, block.len()).unwrap() == block, "{effort:?}");
+        }
+    }
+}
+
+/// Each line of a file has a block's length, its CRC-32C and its stored bytes, all in hexadecimal. Never change a line.
+#[test]
+fn blocks_of_every_format_decode() {
     let mut features = BTreeSet::new();
-    for line in std::fs::read_to_string(FIXTURE_PATH).unwrap().lines() {
+    decode_fixtures(include_str!("../fixtures/format-6.txt"), &mut features);
+    assert_eq!(features.len(), FORMAT_6_FEATURE_COUNT, "{features:?}");
+    decode_fixtures(include_str!("../fixtures/format-7.txt"), &mut features);
+    assert_eq!(features.len(), FEATURE_COUNT, "{features:?}");
+}
+
+fn decode_fixtures(text: &str, features: &mut BTreeSet<String>) {
+    for line in text.lines() {
         let parse_number = |digits: &str| usize::from_str_radix(digits, 16).unwrap();
         let [length, checksum, digits] = line.split(' ').collect::<Vec<_>>().try_into().unwrap();
         let stored: Vec<u8> =
@@ -197,7 +232,6 @@ fn blocks_of_format_6_decode() {
         }
         features.extend(list_features(&stored, parse_number(length)));
     }
-    assert_eq!(features.len(), FEATURE_COUNT, "{features:?}");
 }
 
 #[test]

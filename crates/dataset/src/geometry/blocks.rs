@@ -6,11 +6,19 @@
 use std::ops::Range;
 
 use epochstore_client::STREAM_UNIT_BYTES;
-use epochstore_codec::BLOCK_BYTES_MAX;
+use epochstore_codec::{BLOCK_BYTES_MAX, is_tile_narrow};
+use epochstore_protocol::StridedSpan;
 use serde::{Deserialize, Serialize};
 
 /// A block has about this many times fewer planes than rows, because analysts read single levels.
 const PLANE_WEIGHT: usize = 3;
+/// Narrowing aims at this many blocks along each cut dimension. A restart then decodes up to a quarter too much in each.
+const NARROW_BLOCK_COUNT: u32 = 4;
+/// Narrowing stops at this edge length and this size, below which it costs over 3% of the ratio or of a writer's time.
+const NARROW_EDGE_LENGTH_MIN: u32 = 4;
+const NARROW_BLOCK_BYTES_MIN: usize = 4608;
+/// [`copy_row`] moves this many bytes for a shorter row, if both buffers have them.
+pub(crate) const SHORT_ROW_BYTES: usize = 64;
 
 /// An array of planes, rows and bytes, and the shape of its blocks. Those at the end of a dimension can be shorter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +51,37 @@ impl BlockGrid {
         }
         let convert = |[planes, rows, columns]: [usize; 3]| [planes, rows, columns * element_bytes].map(|n| n as u32);
         Self { shape: convert(shape), block_shape: convert(block_shape) }
+    }
+
+    /// Shortens the blocks along the dimensions that the writers have cut, where a restart on other ranks cuts too. In
+    /// the others they become up to twice as long. `journal/narrow-tiles.md` has the measurements.
+    pub(crate) fn narrow_blocks(self, element_bytes: usize, is_cut: [bool; 3]) -> Self {
+        let element_lengths = [1, 1, element_bytes as u32];
+        let lengths = [0, 1, 2].map(|dimension| self.shape[dimension] / element_lengths[dimension]);
+        let compute_edges = |counts: [u32; 3]| [0, 1, 2].map(|index| lengths[index].div_ceil(counts[index]));
+        let count_elements = |counts| compute_edges(counts).iter().product::<u32>() as usize;
+        let old_counts = self.count_blocks();
+        let mut counts = [0, 1, 2].map(|index| old_counts[index].div_ceil(if is_cut[index] { 1 } else { 2 }));
+        let divide_dimension = |mut counts: [u32; 3], dimension: usize| {
+            counts[dimension] += 1;
+            let is_allowed = is_cut[dimension]
+                && counts[dimension] <= NARROW_BLOCK_COUNT
+                && compute_edges(counts)[dimension] >= NARROW_EDGE_LENGTH_MIN
+                && count_elements(counts) * element_bytes >= NARROW_BLOCK_BYTES_MIN;
+            is_allowed.then_some((counts[dimension], counts))
+        };
+        // The dimension with the fewest blocks is divided, and of equal ones the outermost.
+        while let Some((_, divided)) =
+            (0..3).filter_map(|dimension| divide_dimension(counts, dimension)).min_by_key(|&(count, _)| count)
+        {
+            counts = divided;
+        }
+        let edges = compute_edges(counts);
+        let narrowed = Self { block_shape: [0, 1, 2].map(|index| edges[index] * element_lengths[index]), ..self };
+        let is_narrow = is_tile_narrow(element_bytes, (edges[1] * edges[2]) as usize, count_elements(counts));
+        let is_divided = (0..3).any(|index| counts[index] > old_counts[index]);
+        let has_grown = 4 * count_elements(counts) > 5 * count_elements(old_counts);
+        if is_narrow && is_divided && !has_grown { narrowed } else { self }
     }
 
     /// Divides the array between blocks into consecutive arrays, of up to `byte_count_max` where that is possible.
@@ -97,38 +136,70 @@ impl BlockGrid {
         if locate_row(block.shape[0] - 1, block.shape[1] - 1) + block.shape[2] == start + byte_count {
             return &array[start..][..byte_count];
         }
-        buffer.clear();
+        buffer.resize(buffer.len().max(byte_count + SHORT_ROW_BYTES), 0);
+        let mut length = 0;
         for plane in 0..block.shape[0] {
-            (0..block.shape[1])
-                .for_each(|row| buffer.extend_from_slice(&array[locate_row(plane, row)..][..block.shape[2]]));
+            let plane_start = locate_row(plane, 0);
+            for row in 0..block.shape[1] {
+                copy_row(&array[plane_start + row * row_bytes..], &mut buffer[length..], block.shape[2]);
+                length += block.shape[2];
+            }
         }
-        buffer
+        &buffer[..byte_count]
     }
 
-    /// Calls `visit(block index, offset in the block, length)` for the consecutive parts of a `range` of the array.
+    /// Calls `visit(block index, offset in the block, length)` for the consecutive parts of `spans` of the array.
     #[inline]
-    pub(crate) fn visit_range(&self, range: Range<u64>, mut visit: impl FnMut(usize, usize, usize)) {
-        let (shape, block_shape, counts) = (self.shape, self.block_shape, self.count_blocks());
-        let (start, mut remaining_bytes) = (range.start as u32, (range.end - range.start) as u32);
-        let (row, column) = (start / shape[2], start % shape[2]);
-        let (mut plane, mut row) = (row / shape[1], row % shape[1]);
-        let (mut block_column, mut column_offset) = (column / block_shape[2], column % block_shape[2]);
-        while remaining_bytes > 0 {
-            let (block_plane, block_row) = (plane / block_shape[0], row / block_shape[1]);
+    pub(crate) fn visit_spans(&self, spans: &[StridedSpan], mut visit: impl FnMut(usize, usize, usize)) {
+        let (row_bytes, counts) = (self.shape[2], self.count_blocks());
+        for span in spans {
+            let (row, column) = (span.start as u32 / row_bytes, span.start as u32 % row_bytes);
+            if span.stride == row_bytes.into() && u64::from(column) + span.length <= span.stride {
+                self.visit_rows(counts, row..row + span.count as u32, column..column + span.length as u32, &mut visit);
+                continue;
+            }
+            for run in span.iter_runs() {
+                let (mut start, end) = (run.start as u32, run.end as u32);
+                while start < end {
+                    let (row, column) = (start / row_bytes, start % row_bytes);
+                    let length = (end - start).min(row_bytes - column);
+                    let row_count = if length == row_bytes { (end - start) / row_bytes } else { 1 };
+                    self.visit_rows(counts, row..row + row_count, column..column + length, &mut visit);
+                    start += row_count * length;
+                }
+            }
+        }
+    }
+
+    /// Visits the bytes `columns` of `rows`, which count through all planes. Rows are short, so none takes a division.
+    #[inline]
+    fn visit_rows(
+        &self,
+        counts: [u32; 3],
+        mut rows: Range<u32>,
+        columns: Range<u32>,
+        visit: &mut impl FnMut(usize, usize, usize),
+    ) {
+        let (shape, block_shape) = (self.shape, self.block_shape);
+        let first_block_column = columns.start / block_shape[2];
+        while !rows.is_empty() {
+            let (plane, row) = (rows.start / shape[1], rows.start % shape[1]);
+            let (block_row, row_offset) = (row / block_shape[1], row % block_shape[1]);
             let block_row_count = block_shape[1].min(shape[1] - block_row * block_shape[1]);
-            let row_in_block = plane % block_shape[0] * block_row_count + row % block_shape[1];
-            let first_block = (block_plane * counts[1] + block_row) * counts[2];
-            while block_column < counts[2] && remaining_bytes > 0 {
-                let block_row_bytes = block_shape[2].min(shape[2] - block_column * block_shape[2]);
-                let length = remaining_bytes.min(block_row_bytes - column_offset);
-                let offset = row_in_block * block_row_bytes + column_offset;
-                visit((first_block + block_column) as usize, offset as usize, length as usize);
-                (block_column, column_offset, remaining_bytes) = (block_column + 1, 0, remaining_bytes - length);
+            let first_row = plane % block_shape[0] * block_row_count + row_offset;
+            let first_block = (plane / block_shape[0] * counts[1] + block_row) * counts[2] + first_block_column;
+            let row_count = (block_row_count - row_offset).min(rows.end - rows.start);
+            for row in first_row..first_row + row_count {
+                let (mut block, mut block_start) = (first_block, first_block_column * block_shape[2]);
+                while block_start < columns.end {
+                    let block_end = shape[2].min(block_start + block_shape[2]);
+                    let start = block_start.max(columns.start);
+                    let offset = row * (block_end - block_start) + (start - block_start);
+                    visit(block as usize, offset as usize, (block_end.min(columns.end) - start) as usize);
+                    (block, block_start) = (block + 1, block_end);
+                }
             }
-            (block_column, row) = (0, row + 1);
-            if row == shape[1] {
-                (plane, row) = (plane + 1, 0);
-            }
+            rows.start += row_count;
         }
     }
 
@@ -140,6 +211,16 @@ impl BlockGrid {
 impl Block {
     pub(crate) fn get_byte_count(&self) -> usize {
         self.shape.iter().product()
+    }
+}
+
+/// Copies the first `row_bytes` of `input` to the start of `output`, and may overwrite up to [`SHORT_ROW_BYTES`] there.
+#[inline(always)]
+pub(crate) fn copy_row(input: &[u8], output: &mut [u8], row_bytes: usize) {
+    match (input.first_chunk::<SHORT_ROW_BYTES>(), output.first_chunk_mut()) {
+        // A constant length needs no call.
+        (Some(input), Some(output)) if row_bytes <= SHORT_ROW_BYTES => *output = *input,
+        _ => output[..row_bytes].copy_from_slice(&input[..row_bytes]),
     }
 }
 
@@ -167,13 +248,43 @@ mod tests {
                     grid.iter_blocks().map(|block| grid.gather_block(block, &array, &mut Vec::new()).to_vec()),
                 );
                 assert!(blocks.iter().all(|block| block.len() <= block_bytes_max && block.len() % element_bytes == 0));
-                let start = rng.random_range(0..array.len());
-                let (end, mut actual) = (rng.random_range(start..=array.len()), Vec::new());
-                grid.visit_range(start as u64..end as u64, |block, offset, length| {
-                    actual.extend_from_slice(&blocks[block][offset..][..length]);
-                });
-                assert_eq!(actual, array[start..end], "{grid:?} start={start}");
+                let row_bytes = grid.shape[2] as usize;
+                for stride in [row_bytes, rng.random_range(1..=array.len()), array.len()] {
+                    let start = rng.random_range(0..array.len());
+                    let length = rng.random_range(1..=stride.min(array.len() - start));
+                    let count = rng.random_range(1..=(array.len() - start - length) / stride + 1);
+                    let [start, length, stride, count] = [start, length, stride, count].map(|value| value as u64);
+                    let (span, mut actual) = (StridedSpan { start, length, stride, count }, Vec::new());
+                    grid.visit_spans(&[span], |block, offset, length| {
+                        actual.extend_from_slice(&blocks[block][offset..][..length]);
+                    });
+                    let expected = Vec::from_iter(span.iter_runs().flatten().map(|index| array[index as usize]));
+                    assert_eq!(actual, expected, "{grid:?} {span:?}");
+                }
             }
+        }
+    }
+
+    #[test]
+    fn small_blocks_are_narrowed_along_the_cut_dimensions() {
+        const COLUMNS: [bool; 3] = [false, true, true];
+        for (shape, element_bytes, is_cut, expected) in [
+            ([48, 10, 10], 4, COLUMNS, [48, 5, 5]),
+            ([48, 10, 10], 8, COLUMNS, [24, 5, 5]),
+            ([48, 28, 28], 4, COLUMNS, [16, 10, 10]),
+            ([48, 52, 52], 4, COLUMNS, [16, 13, 13]),
+            ([10, 10, 48], 4, [true, true, false], [5, 5, 48]),
+            ([17, 17, 17], 4, [true; 3], [9, 9, 17]),
+            // These keep the blocks of `divide_array`.
+            ([48, 10, 10], 4, [false; 3], [24, 10, 10]),
+            ([48, 10, 10], 2, COLUMNS, [48, 10, 10]),
+            ([1, 70, 70], 4, COLUMNS, [1, 35, 70]),
+            ([48, 90, 90], 4, COLUMNS, [7, 18, 23]),
+        ] {
+            let grid = BlockGrid::divide_array(shape, element_bytes, 12 << 10).narrow_blocks(element_bytes, is_cut);
+            let [planes, rows, row_bytes] = grid.block_shape;
+            assert!(grid.is_valid(), "{grid:?}");
+            assert_eq!([planes, rows, row_bytes / element_bytes as u32], expected, "shape={shape:?}");
         }
     }
 }

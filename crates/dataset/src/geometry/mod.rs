@@ -23,7 +23,7 @@ mod tests;
 mod transfer;
 mod union;
 
-pub(crate) use blocks::{Block, BlockGrid};
+pub(crate) use blocks::{Block, BlockGrid, SHORT_ROW_BYTES, copy_row};
 pub(crate) use box_tree::{BoxArray, BoxTree, Intervals};
 pub use decomposition::{BoxList, Decomposition};
 pub(crate) use decomposition::{DecompositionCache, OwnedBoxList, Target};

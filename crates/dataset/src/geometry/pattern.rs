@@ -83,6 +83,20 @@ impl Pattern {
         }
     }
 
+    /// Returns whether other pieces adjoin the planes, the rows and the columns of a box in a variable of `shape`.
+    pub(crate) fn find_cut_dimensions(&self, shape: &[u64]) -> [bool; 3] {
+        let mut is_cut = [false; 3];
+        if let Self::Slab(slab) = self
+            && slab.is_dense()
+        {
+            let lengths = slab.count.iter().zip(shape).rev().filter(|&(&length, _)| length > 1);
+            for (index, (length, variable_length)) in lengths.enumerate() {
+                is_cut[2usize.saturating_sub(index)] |= length < variable_length;
+            }
+        }
+        is_cut
+    }
+
     /// Returns whether the pattern is all the elements of a box.
     pub(crate) fn is_box(&self) -> bool {
         matches!(self, Self::Slab(slab) if slab.is_dense())

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use epochstore_client::{Error, Result, Stream, StreamId, StreamReader};
 use epochstore_codec::Decoder;
 use epochstore_protocol::{StridedSpan, Threshold, clip_spans, count_span_bytes, define_threshold};
@@ -15,7 +15,7 @@ use super::cache::LoadCache;
 use super::decoded_blocks::{DecodedBlock, DecodedBlockCache};
 use super::table::LoadedTable;
 use crate::format::{BlockIndex, IndexPage};
-use crate::geometry::{BlockGrid, PartQueue};
+use crate::geometry::{BlockGrid, PartQueue, SHORT_ROW_BYTES, copy_row};
 
 /// Blocks can be far larger than the selected bytes, so a fetch reads them in rounds of about this size.
 const ROUND_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
@@ -23,6 +23,8 @@ const ROUND_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
 const CACHED_AMPLIFICATION_MIN: u64 = 2;
 /// The decoder lets the runtime's other tasks run whenever it has produced this many bytes.
 const YIELD_INTERVAL_BYTES: usize = 512 << 10;
+/// Small results share allocations of this size. The allocator extends its heap for each, with a system call.
+const OUTPUT_BUFFER_BYTES: usize = 96 << 10;
 
 thread_local! {
     /// With the buffer of one group's decoded blocks.
@@ -47,6 +49,9 @@ struct StoredRead<'a> {
 /// The index of a read, and that of a part of its result.
 type PartIndex = (usize, usize);
 
+/// The bytes of one read, by part.
+type ResultParts = Vec<Vec<Bytes>>;
+
 enum StoredOutput<'a> {
     Raw(PartIndex),
     Encoded(GroupRead<'a>),
@@ -55,6 +60,7 @@ enum StoredOutput<'a> {
 /// All that a fetch needs of one group, whose blocks are then decoded only once.
 struct GroupRead<'a> {
     grid: &'a BlockGrid,
+    address: u64,
     stored_address: u64,
     block_offsets: &'a [u32],
     /// Whether each block must be fetched.
@@ -63,8 +69,16 @@ struct GroupRead<'a> {
     cached_blocks: Vec<(usize, Arc<DecodedBlock>)>,
     /// It receives the fetched blocks.
     cache: Option<Arc<DecodedBlockCache>>,
-    /// The spans are relative to the group.
-    parts: Vec<(PartIndex, Vec<StridedSpan>)>,
+    /// The spans can exceed the group. They are not copied, because those of narrow pieces are as large as their blocks.
+    parts: Vec<(PartIndex, &'a [StridedSpan])>,
+    selected_bytes: u64,
+}
+
+/// Allocates the decoded parts of one fetch.
+struct OutputBuffer {
+    unused: BytesMut,
+    /// The size of the parts that have not been allocated yet.
+    remaining_bytes: usize,
 }
 
 /// Like [`StreamReader::gather_spans`], for logical addresses.
@@ -81,7 +95,12 @@ async fn gather_indexed_spans(reads: &[LogicalRead<'_>]) -> Result<Vec<Vec<Bytes
         units.iter().filter(|(address, _)| !table.is_freed(*address)).map(move |(address, _)| (table, *address))
     });
     let pages = load_pages(needed.collect()).await?;
-    let (stored_reads, mut results) = plan_stored_reads(reads, units, &pages);
+    let (stored_reads, mut results) = plan_stored_reads(reads, units, &pages)?;
+    let count_decoded_bytes = |read: &StoredRead<'_>| match &read.output {
+        StoredOutput::Raw(_) => 0,
+        StoredOutput::Encoded(group) => group.selected_bytes as usize,
+    };
+    let mut output = OutputBuffer::new(stored_reads.iter().map(count_decoded_bytes).sum());
     let (mut stored_reads, mut unyielded_bytes) = (&stored_reads[..], 0);
     while !stored_reads.is_empty() {
         let mut round_bytes = 0;
@@ -99,7 +118,7 @@ async fn gather_indexed_spans(reads: &[LogicalRead<'_>]) -> Result<Vec<Vec<Bytes
                     results[index][part] = input.take_parts(count_span_bytes(&read.spans) as usize).into_vec();
                 }
                 StoredOutput::Encoded(group) => {
-                    unyielded_bytes += group.decode_parts(read.table.id, &mut input, &mut results)?
+                    unyielded_bytes += group.decode_parts(read.table.id, &mut input, &mut output, &mut results)?
                 }
             }
             if unyielded_bytes >= YIELD_INTERVAL_BYTES {
@@ -111,15 +130,22 @@ async fn gather_indexed_spans(reads: &[LogicalRead<'_>]) -> Result<Vec<Vec<Bytes
     Ok(results.into_iter().map(|parts| parts.into_iter().flatten().collect()).collect())
 }
 
-/// Returns the address of each logical unit that has some of `spans`, with those relative to it.
-fn split_at_units(table: &LoadedTable, spans: &[StridedSpan]) -> Vec<(u64, Vec<StridedSpan>)> {
+/// Returns the address of each logical unit that has some of `spans`, with those whose bounds overlap it.
+fn split_at_units<'a>(table: &LoadedTable, spans: &'a [StridedSpan]) -> Vec<(u64, &'a [StridedSpan])> {
     let (Some(first), Some(last), Some(_)) = (spans.first(), spans.last(), table.location.get_block_index()) else {
         return Vec::new();
     };
     let unit_bytes = Stream::UNIT_BYTES.get_value() as u64;
     let addresses = (first.start / unit_bytes..last.get_end().div_ceil(unit_bytes)).map(|index| index * unit_bytes);
-    let units = addresses.map(|address| (address, clip_spans(spans, address..address + unit_bytes)));
-    units.filter(|(_, spans)| !spans.is_empty()).collect()
+    addresses.filter_map(|address| Some((address, select_spans(spans, address..address + unit_bytes)?))).collect()
+}
+
+/// Returns the `spans` whose bounds overlap `range`, unless none has a byte in it.
+fn select_spans(spans: &[StridedSpan], range: Range<u64>) -> Option<&[StridedSpan]> {
+    let spans = &spans[spans.partition_point(|span| span.get_end() <= range.start)..];
+    let spans = &spans[..spans.partition_point(|span| span.start < range.end)];
+    // Only a single span can have the whole range between two of its runs.
+    (spans.len() > 1 || !clip_spans(spans, range).is_empty()).then_some(spans)
 }
 
 /// Returns the index pages that describe `addresses`, which are in streams with an index.
@@ -154,9 +180,9 @@ async fn load_pages(addresses: Vec<(&LoadedTable, u64)>) -> Result<PageSet> {
 /// Returns the stored reads in the order of their addresses, and the parts of each result. Only freed parts have bytes.
 fn plan_stored_reads<'a>(
     reads: &[LogicalRead<'a>],
-    units: Vec<Vec<(u64, Vec<StridedSpan>)>>,
+    units: Vec<Vec<(u64, &'a [StridedSpan])>>,
     pages: &'a PageSet,
-) -> (Vec<StoredRead<'a>>, Vec<Vec<Vec<Bytes>>>) {
+) -> Result<(Vec<StoredRead<'a>>, Vec<ResultParts>)> {
     let (mut stored_reads, mut results, mut groups) = (Vec::new(), Vec::new(), HashMap::default());
     for (read_index, (&(table, spans), units)) in reads.iter().zip(units).enumerate() {
         let mut parts = Vec::new();
@@ -164,29 +190,35 @@ fn plan_stored_reads<'a>(
             stored_reads.push(StoredRead { table, spans: spans.to_vec(), output: StoredOutput::Raw((read_index, 0)) });
             parts.push(Vec::new());
         }
-        for (unit_address, mut spans) in units {
+        for (unit_address, spans) in units {
+            let unit = unit_address..unit_address + Stream::UNIT_BYTES.get_value() as u64;
             if table.is_freed(unit_address) {
-                parts.push(vec![vec![0; count_span_bytes(&spans) as usize].into()]);
+                parts.push(vec![vec![0; count_span_bytes(&clip_spans(spans, unit)) as usize].into()]);
                 continue;
             }
-            move_spans(&mut spans, unit_address);
             let page = &pages[&(table.id, table.get_block_index().find_page(unit_address))];
-            for group in page.find_groups(spans[0].start..spans[spans.len() - 1].get_end()) {
+            for group in
+                page.find_groups(unit.start.max(spans[0].start)..unit.end.min(spans[spans.len() - 1].get_end()))
+            {
                 let (group, part_index) = (page.get_group(group), (read_index, parts.len()));
-                let mut spans = clip_spans(&spans, group.addresses.clone());
-                if spans.is_empty() {
-                    continue;
-                }
+                // A raw group can continue in other units.
+                let addresses = group.addresses.start.max(unit.start)..group.addresses.end.min(unit.end);
+                let Some(spans) = select_spans(spans, addresses.clone()) else { continue };
                 parts.push(Vec::new());
                 if let Some((grid, block_offsets)) = &group.blocks {
-                    let create_read = || (table, GroupRead::new(grid, group.stored_address, block_offsets));
-                    groups
-                        .entry((table.id, group.addresses.start))
-                        .or_insert_with(create_read)
-                        .1
-                        .add_part(part_index, spans);
+                    if addresses != group.addresses {
+                        return Err(Error::Malformed(format!(
+                            "the blocks of addresses {:?} cross a unit",
+                            group.addresses
+                        )));
+                    }
+                    let create_read =
+                        || (table, GroupRead::new(grid, addresses.start, group.stored_address, block_offsets));
+                    groups.entry((table.id, addresses.start)).or_insert_with(create_read).1.add_part(part_index, spans);
                 } else {
-                    move_spans(&mut spans, group.stored_address);
+                    let mut spans = clip_spans(spans, addresses.clone());
+                    let stored_address = group.stored_address + (addresses.start - group.addresses.start);
+                    spans.iter_mut().for_each(|span| span.start += stored_address);
                     stored_reads.push(StoredRead { table, spans, output: StoredOutput::Raw(part_index) });
                 }
             }
@@ -198,11 +230,7 @@ fn plan_stored_reads<'a>(
         StoredRead { table, spans: group.list_stored_spans(), output: StoredOutput::Encoded(group) }
     }));
     stored_reads.sort_by_key(|read| (read.table.id, read.spans.first().map(|span| span.start)));
-    (stored_reads, results)
-}
-
-fn move_spans(spans: &mut [StridedSpan], distance: u64) {
-    spans.iter_mut().for_each(|span| span.start += distance);
+    Ok((stored_reads, results))
 }
 
 /// Returns the concatenated bytes of `reads`. Those that follow each other in a stream share their requests.
@@ -223,28 +251,35 @@ async fn fetch_round(reads: &[StoredRead<'_>]) -> Result<PartQueue> {
 }
 
 impl<'a> GroupRead<'a> {
-    fn new(grid: &'a BlockGrid, stored_address: u64, block_offsets: &'a [u32]) -> Self {
-        let (is_needed, (cached_blocks, cache, parts)) = (vec![false; grid.get_block_count()], Default::default());
-        Self { grid, stored_address, block_offsets, is_needed, cached_blocks, cache, parts }
+    fn new(grid: &'a BlockGrid, address: u64, stored_address: u64, block_offsets: &'a [u32]) -> Self {
+        let is_needed = vec![false; grid.get_block_count()];
+        let (cached_blocks, cache, parts, selected_bytes) = Default::default();
+        Self { grid, address, stored_address, block_offsets, is_needed, cached_blocks, cache, parts, selected_bytes }
     }
 
-    fn add_part(&mut self, index: PartIndex, spans: Vec<StridedSpan>) {
-        if count_span_bytes(&spans) == self.grid.get_byte_count() as u64 {
+    /// Returns the parts of `spans` in this group, relative to it.
+    fn clip_spans(&self, spans: &[StridedSpan]) -> Vec<StridedSpan> {
+        clip_spans(spans, self.address..self.address + self.grid.get_byte_count() as u64)
+    }
+
+    fn add_part(&mut self, index: PartIndex, spans: &'a [StridedSpan]) {
+        self.parts.push((index, spans));
+        let spans = self.clip_spans(spans);
+        let byte_count = count_span_bytes(&spans);
+        self.selected_bytes += byte_count;
+        if byte_count == self.grid.get_byte_count() as u64 {
             self.is_needed.fill(true);
         } else {
-            for run in spans.iter().flat_map(|span| span.iter_runs()) {
-                self.grid.visit_range(run, |block, _, _| self.is_needed[block] = true);
-            }
+            let is_needed = &mut self.is_needed[..];
+            self.grid.visit_spans(&spans, |block, _, _| is_needed[block] = true);
         }
-        self.parts.push((index, spans));
     }
 
     /// Decides whether this read uses the cache, and if so takes the needed blocks that it has.
     fn find_cached_blocks(&mut self, table: &LoadedTable) {
-        let selected_bytes: u64 = self.parts.iter().map(|(_, spans)| count_span_bytes(spans)).sum();
         let needed_count = self.is_needed.iter().filter(|&&is_needed| is_needed).count();
         let decoded_bytes = needed_count * (self.grid.get_byte_count() / self.is_needed.len());
-        if (decoded_bytes as u64) < CACHED_AMPLIFICATION_MIN * selected_bytes {
+        if (decoded_bytes as u64) < CACHED_AMPLIFICATION_MIN * self.selected_bytes {
             return;
         }
         self.cache =
@@ -275,7 +310,13 @@ impl<'a> GroupRead<'a> {
     }
 
     /// Takes the needed blocks from `input`, and sets this group's parts of `results`. Returns the decoded size.
-    fn decode_parts(&self, stream: StreamId, input: &mut PartQueue, results: &mut [Vec<Vec<Bytes>>]) -> Result<usize> {
+    fn decode_parts(
+        &self,
+        stream: StreamId,
+        input: &mut PartQueue,
+        output: &mut OutputBuffer,
+        results: &mut [ResultParts],
+    ) -> Result<usize> {
         DECODER.with_borrow_mut(|(decoder, decoded)| {
             let (mut block_ranges, mut end) = (vec![0..0; self.is_needed.len()], 0);
             for (index, block) in self.grid.iter_blocks().enumerate().filter(|&(index, _)| self.is_needed[index]) {
@@ -297,17 +338,36 @@ impl<'a> GroupRead<'a> {
             }
             let mut blocks = Vec::from_iter(block_ranges.into_iter().map(|range| &decoded[range]));
             self.cached_blocks.iter().for_each(|(index, block)| blocks[*index] = &block.bytes);
-            for &((index, part), ref spans) in &self.parts {
-                let mut output = Vec::with_capacity(count_span_bytes(spans) as usize);
-                for run in spans.iter().flat_map(|span| span.iter_runs()) {
-                    self.grid.visit_range(run, |block, offset, length| {
-                        output.extend_from_slice(&blocks[block][offset..][..length]);
+            for &((index, part), spans) in &self.parts {
+                let spans = self.clip_spans(spans);
+                results[index][part] = vec![output.write_part(count_span_bytes(&spans) as usize, |buffer| {
+                    let mut position = 0;
+                    self.grid.visit_spans(&spans, |block, offset, length| {
+                        copy_row(&blocks[block][offset..], &mut buffer[position..], length);
+                        position += length;
                     });
-                }
-                results[index][part] = vec![output.into()];
+                })];
             }
             Ok(end)
         })
+    }
+}
+
+impl OutputBuffer {
+    fn new(byte_count: usize) -> Self {
+        Self { unused: BytesMut::new(), remaining_bytes: byte_count }
+    }
+
+    /// Returns the first `byte_count` bytes of the buffer that `write` has received, which is longer.
+    fn write_part(&mut self, byte_count: usize, write: impl FnOnce(&mut [u8])) -> Bytes {
+        if self.unused.len() < byte_count + SHORT_ROW_BYTES {
+            // A multiple of the part's size leaves no rest if the parts are equal.
+            let shared_bytes = (OUTPUT_BUFFER_BYTES / byte_count).max(1) * byte_count;
+            self.unused = BytesMut::zeroed(shared_bytes.min(self.remaining_bytes) + SHORT_ROW_BYTES);
+        }
+        self.remaining_bytes -= byte_count;
+        write(&mut self.unused);
+        self.unused.split_to(byte_count).freeze()
     }
 }
 
@@ -373,13 +433,19 @@ mod tests {
             stored.extend(encoder.encode_block(grid.gather_block(block, &array, &mut buffer), layout, Effort::Fast));
             offsets.push(stored.len() as u32);
         }
-        let mut group = GroupRead::new(&grid, 0, &offsets);
-        group.add_part((0, 0), vec![StridedSpan::new_contiguous(0, array.len() as u64)]);
+        let mut group = GroupRead::new(&grid, 0, 0, &offsets);
+        let spans = [StridedSpan::new_contiguous(0, array.len() as u64)];
+        group.add_part((0, 0), &spans);
         let stream: StreamId = epochstore_protocol::decode(&[1, 0, 0]).unwrap();
         let decode = |stored: Vec<u8>| {
             let mut results = [vec![Vec::new()]];
             group
-                .decode_parts(stream, &mut PartQueue::new(vec![stored.into()]), &mut results)
+                .decode_parts(
+                    stream,
+                    &mut PartQueue::new(vec![stored.into()]),
+                    &mut OutputBuffer::new(array.len()),
+                    &mut results,
+                )
                 .map(|_| results[0][0].concat())
         };
         assert_eq!(decode(stored.clone()), Ok(array.clone()));

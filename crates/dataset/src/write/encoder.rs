@@ -8,9 +8,9 @@ use epochstore_codec::{BlockLayout, Effort, ElementType, Encoder};
 use epochstore_protocol::{Compression, Threshold, define_threshold};
 use epochstore_stripe::Buffer;
 
-use crate::DataType;
 use crate::format::BlockGroup;
 use crate::geometry::{Block, BlockGrid, PartQueue, Pattern};
+use crate::{DataType, VariableDefinition};
 
 /// A shorter array stays raw, because its description would cost about what it saves.
 const ENCODED_BYTES_MIN: Threshold<usize> = define_threshold!(256, 1..=32);
@@ -43,6 +43,8 @@ pub(super) struct PieceShape {
     row_bytes: usize,
     plane_bytes: usize,
     byte_count: usize,
+    /// Whether the writers' decomposition cuts the variable across the planes, the rows and the columns.
+    is_cut: [bool; 3],
 }
 
 /// The bytes of a logical unit, in terms of its pieces.
@@ -75,7 +77,13 @@ enum StoredPart {
 }
 
 impl PieceShape {
-    pub(super) fn new(variable: u32, data_type: DataType, pattern: &Pattern, compression: Compression) -> Self {
+    pub(super) fn new(
+        variable: u32,
+        definition: &VariableDefinition,
+        pattern: &Pattern,
+        compression: Compression,
+    ) -> Self {
+        let data_type = definition.data_type;
         let (element_type, component_count) = match data_type {
             DataType::Bool | DataType::Int8 | DataType::UInt8 | DataType::FixedBytes(_) => (ElementType::Integer8, 1),
             DataType::Int16 | DataType::UInt16 => (ElementType::Integer16, 1),
@@ -98,6 +106,7 @@ impl PieceShape {
             row_bytes,
             plane_bytes,
             byte_count: pattern.get_element_count() as usize * element_bytes,
+            is_cut: pattern.find_cut_dimensions(&definition.shape),
         }
     }
 
@@ -122,7 +131,11 @@ impl PieceShape {
             // Dimensions of length 1 move to the front.
             let mut shape = [1, 2, 3].map(|inner| (byte_count.min(sizes[inner - 1]) / sizes[inner]).max(1));
             shape.sort_by_key(|&length| length > 1);
-            let grid = BlockGrid::divide_array(shape, self.number_bytes, block_bytes);
+            let mut grid = BlockGrid::divide_array(shape, self.number_bytes, block_bytes);
+            // The codec's levels are the tile's only for real numbers.
+            if self.number_bytes == self.element_type.get_size() {
+                grid = grid.narrow_blocks(self.number_bytes, self.is_cut);
+            }
             groups.extend(grid.split_array(GROUP_BYTES_MAX.get_value_for(byte_count)).map(|grid| PlannedGroup {
                 piece: self,
                 byte_count: grid.get_byte_count(),

@@ -459,7 +459,7 @@ impl OpenStream {
         let byte_count = pattern.get_element_count() as usize * element_bytes;
         let (id, address) = (self.units.stream.get_id(), self.units.get_length());
         let variable = self.table.add_piece(name, definition, pattern.clone());
-        let piece = PieceShape::new(variable, definition.data_type, &pattern, compression);
+        let piece = PieceShape::new(variable, definition, &pattern, compression);
         {
             let mut pieces = self.pieces.lock();
             pieces.add_piece((name, definition), id, address, pattern);

@@ -69,9 +69,12 @@ fn a_damaged_page_is_refused_or_stays_within_its_stream() {
             let Some((grid, offsets)) = blocks else { continue };
             assert!(stored_address + u64::from(offsets[offsets.len() - 1]) <= stored_end);
             let block_bytes = Vec::from_iter(grid.iter_blocks().map(|block| block.get_byte_count()));
-            grid.visit_range(0..addresses.end - addresses.start, |block, offset, length| {
-                assert!(offset + length <= block_bytes[block], "{grid:?}");
-            });
+            grid.visit_spans(
+                &[epochstore_protocol::StridedSpan::new_contiguous(0, addresses.end - addresses.start)],
+                |block, offset, length| {
+                    assert!(offset + length <= block_bytes[block], "{grid:?}");
+                },
+            );
         }
     }
     assert!((10_000..20_000).contains(&refusal_count), "refusal_count={refusal_count}");
