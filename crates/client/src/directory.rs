@@ -177,6 +177,23 @@ impl Container {
         retry_read!(view, list_arrays(&mut view, prefix).await)
     }
 
+    /// Returns the array names that start with `prefix`, in one round trip. Unlike [`Self::list_arrays`] it chooses no common
+    /// epoch for the latest state, so it may show a part of a concurrent rollback.
+    #[doc(hidden)]
+    pub async fn list_array_names(&self, prefix: &str, position: &ReadPosition) -> Result<BTreeSet<String>> {
+        validate_key(prefix.as_bytes())?;
+        let view = View::open(self, position, Epoch::ZERO).await?;
+        let listings = Vec::from_iter((0..DIRECTORY_DKEY_COUNT).map(|dkey| {
+            let (mut view, dkey) = (view.clone(), Bytes::from(vec![dkey]));
+            async move {
+                let key = (DIRECTORY_OBJECT, &dkey);
+                Ok(retry_read!(view, list_akeys(&mut view, key, prefix.as_bytes(), None, usize::MAX).await)?.value)
+            }
+        }));
+        let akeys = run_requests(listings).await?.concat();
+        akeys.iter().map(|akey| str::from_utf8(akey).map(String::from).map_err(reject_reply)).collect()
+    }
+
     /// Deletes an array. Snapshots keep their versions of it. Fails with [`Error::NotFound`] if there is none.
     pub async fn delete_array(&self, name: &str) -> Result<Epoch> {
         self.delete_arrays(&[name]).await?.pop().flatten().ok_or_else(|| self.report_missing_array(name, None))

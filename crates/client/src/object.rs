@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::task::unconstrained;
 
-use crate::values::{list_akeys, list_dkeys, read_values, validate_key};
+use crate::values::{list_akeys, list_dkeys, list_values, read_values, validate_key};
 use crate::view::{View, retry_read};
 use crate::{Container, Error, ReadPosition, Result, Versioned};
 
@@ -160,6 +160,21 @@ impl Object {
         let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
         retry_read!(view, list_akeys(&mut view, (self.id, &dkey), prefix, after.clone(), *limit).await)
             .map(|keys| range.cut_page(keys))
+    }
+
+    /// Reads the values of a dkey whose akeys start with `akey_prefix` and satisfy `is_selected`, at one epoch and in akey
+    /// order. Up to 1,024 inline values take one request.
+    #[doc(hidden)]
+    pub async fn list_values(
+        &self,
+        dkey: &[u8],
+        akey_prefix: &[u8],
+        position: &ReadPosition,
+        is_selected: impl Fn(&Bytes) -> bool,
+    ) -> Result<Vec<(Bytes, Versioned<Bytes>)>> {
+        let ValueKey { object, dkey, akey } = self.build_key(dkey, akey_prefix)?;
+        let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
+        Ok(retry_read!(view, list_values(&mut view, (object, &dkey), &akey, &is_selected).await)?.value)
     }
 
     /// Removes a value.

@@ -97,19 +97,26 @@ pub(crate) async fn load_value(
     stored: &VersionedValue,
     stripes: &[StripeLocation],
 ) -> Result<Versioned<Bytes>> {
-    let describe_key = || format!("value at dkey={:?} akey={:?} of object {}", key.dkey, key.akey, key.object);
     let bytes = match &stored.value.data {
         ValueData::Inline(bytes) => bytes.clone(),
         ValueData::Striped(slices) => {
             let fetches = slices.iter().map(|slice| fetch_slice(container, group, slice, stripes)).collect();
-            let pieces = run_requests(fetches).await.map_err(|error| add_context(error, &describe_key()))?;
+            let pieces = run_requests(fetches).await.map_err(|error| add_context(error, &describe_key(key)))?;
             pieces.concat().concat().into()
         }
     };
+    verify_value(key, stored, bytes)
+}
+
+fn verify_value(key: &ValueKey, stored: &VersionedValue, bytes: Bytes) -> Result<Versioned<Bytes>> {
     if compute_value_checksum(key, &bytes) != stored.value.checksum {
-        return Err(Error::Corrupt(format!("{} does not match its checksum", describe_key())));
+        return Err(Error::Corrupt(format!("{} does not match its checksum", describe_key(key))));
     }
     Ok(Versioned { epoch: stored.epoch, value: bytes })
+}
+
+fn describe_key(key: &ValueKey) -> String {
+    format!("value at dkey={:?} akey={:?} of object {}", key.dkey, key.akey, key.object)
 }
 
 async fn fetch_slice(
@@ -147,6 +154,46 @@ pub(crate) async fn list_akeys(
         akeys.extend(matching.map(|(_, akey)| akey));
         if !is_truncated || after.is_none() || akeys.len() < expected_count || akeys.len() > limit {
             return Ok(akeys);
+        }
+    }
+}
+
+/// Returns the values of `dkey` whose akeys start with `akey_prefix` and satisfy `is_selected`, in ascending akey order.
+pub(crate) async fn list_values(
+    view: &mut View<'_>,
+    (object, dkey): (ObjectId, &Bytes),
+    akey_prefix: &Bytes,
+    is_selected: &impl Fn(&Bytes) -> bool,
+) -> Result<Vec<(Bytes, Versioned<Bytes>)>> {
+    let (container, mut entries, mut after) = (view.container, Vec::new(), None);
+    let group = container.locate_dkey(object, dkey);
+    loop {
+        let query = Query::ListValues { object, dkey: dkey.clone(), akey_prefix: akey_prefix.clone(), after };
+        let (values, is_truncated) = match view.run_queries(vec![(group, query)]).await?.pop() {
+            Some(QueryResult::ValuePage { values, is_truncated, .. }) => (values, is_truncated),
+            other => return Err(reject_reply(other)),
+        };
+        after = values.last().map(|(akey, _)| akey.clone());
+        let mut striped_keys = Vec::new();
+        for (akey, stored) in values.into_iter().filter(|(akey, _)| is_selected(akey)) {
+            let key = ValueKey { object, dkey: dkey.clone(), akey };
+            match &stored.value.data {
+                ValueData::Inline(bytes) => {
+                    let value = verify_value(&key, &stored, bytes.clone())?;
+                    entries.push((key.akey, value));
+                }
+                ValueData::Striped(_) => striped_keys.push(key),
+            }
+        }
+        if !striped_keys.is_empty() {
+            let values = Box::pin(read_values(view, &striped_keys)).await?;
+            for (key, value) in striped_keys.into_iter().zip(values) {
+                entries.push((key.akey, value.ok_or_else(|| reject_reply("a listed key has no value"))?));
+            }
+        }
+        if !is_truncated || after.is_none() {
+            entries.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+            return Ok(entries);
         }
     }
 }

@@ -222,7 +222,7 @@ fn find_only_object(queries: &[(GroupId, Query)]) -> Option<ObjectId> {
             Some(*object)
         }
         Query::Values(keys) => keys.iter().map(|key| Some(key.object)).reduce(intersect)?,
-        Query::EpochOfExtents(object, _) => Some(*object),
+        Query::EpochOfExtents(object, _) | Query::ListValues { object, .. } => Some(*object),
         Query::Changes { .. } => None,
         Query::EpochOnly(object) => *object,
     });

@@ -84,7 +84,7 @@ impl Run {
             begin_end_milliseconds: 0,
             restored_version,
             cold_start_branch: self.get_container().get_pool().get_session().get_cold_start_branch(),
-            map_version: self.get_container().get_pool().get_session().get_placement().get_map().version,
+            initial_map: self.get_container().get_pool().get_session().get_placement().get_map().clone(),
             all_ranks_define,
             is_shared: false.into(),
             writer_count: 1.into(),
@@ -135,6 +135,8 @@ impl Run {
         }
         lifecycle.update_state(|state| state.record_ready(step, plan, !ownership.inherited_arrays.is_empty()));
         ownership.begin_end_milliseconds = measure_attempt_age(self.get_container(), serial);
+        // The handshakes of the commit then overlap the ranks' writes.
+        self.get_container().get_pool().get_session().open_connections();
         let writer = CheckpointWriter::from_ownership(ownership);
         Ok(CheckpointWriter { _commit_waiter: self.commit_waiter.clone(), ..writer })
     }

@@ -9,13 +9,14 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
-use epochstore_protocol::{CatalogVersion, MapVersion, RunMarker};
+use epochstore_protocol::{CatalogVersion, PoolMap, RunMarker};
 use futures::{FutureExt, TryFutureExt};
 
 use crate::attempt_record::{
     ArrayRemoval, AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt,
 };
 use crate::background::RunningCommit;
+use crate::commit_timer::CommitTimer;
 use crate::coverage::{verify_coverage, verify_full_coverage, verify_rewrite};
 use crate::format::{Manifest, ManifestHead, OwnerTiming, WriterState, open_attempt_object};
 use crate::incremental::history::SharedHistory;
@@ -24,7 +25,7 @@ use crate::incremental::{
 };
 use crate::lifecycle::{LifecycleGuard, PromotionOutcome};
 use crate::names::AttemptId;
-use crate::readability::verify_readable;
+use crate::readability::{check_readable, verify_readable};
 use crate::record::open_run_object;
 use crate::shared_commit::{repeat_result_store, store_result};
 use crate::variable_reader::Storage;
@@ -50,8 +51,8 @@ pub(crate) struct Ownership {
     pub(crate) restored_version: Option<CatalogVersion>,
     /// That of the pool's last start at the beginning.
     pub(crate) cold_start_branch: Option<u64>,
-    /// That of the pool map at the beginning.
-    pub(crate) map_version: MapVersion,
+    /// The pool map at the beginning.
+    pub(crate) initial_map: Arc<PoolMap>,
     /// See [`BeginOptions::all_ranks_define`](crate::BeginOptions::all_ranks_define).
     pub(crate) all_ranks_define: bool,
     /// Whether the handle was exported.
@@ -88,9 +89,11 @@ impl Ownership {
         flush: impl Future<Output = Result<CloseRequirements>>,
         block_exits: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
+        let mut timer = CommitTimer::start();
         let result = match flush.await {
             Ok(requirements) => {
-                self.record_checkpoint(requirements, block_exits)
+                timer.finish_step("flush");
+                self.record_checkpoint(requirements, block_exits, &mut timer)
                     .or_else(|error| Box::pin(self.explain_failure(error)))
                     .await
             }
@@ -107,6 +110,8 @@ impl Ownership {
             self.run.remove_marker(RunMarker::Candidate, self.attempt).and_then(|()| self.abort_attempt()).await
         };
         let cleanup_result = run_cleanup(&result, Box::pin(cleanup)).await;
+        timer.finish_step("cleanup");
+        timer.log_steps(self.attempt.step);
         // This does not change the commit's result. The next attempt repeats it.
         if let Err(error) = cleanup_result {
             tracing::warn!(step = self.attempt.step, %error, "cleaning up after a commit failed");
@@ -146,6 +151,7 @@ impl Ownership {
         &self,
         requirements: CloseRequirements,
         block_exits: impl Future<Output = Result<()>>,
+        timer: &mut CommitTimer,
     ) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let timing = OwnerTiming {
@@ -155,27 +161,43 @@ impl Ownership {
         let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
+        timer.finish_step("fence");
         self.verify_no_accepted_loss()?;
         let closes = CloseSet::from_states(&states, requirements, self.find_cold_start());
         let writer_count = self.writer_count.load(Ordering::SeqCst);
-        let stored = Box::pin(self.store_manifest(states, timing)).await?;
+        let stored = Box::pin(self.store_manifest(states, timing, timer)).await?;
+        timer.finish_step("manifest");
         let (size_bytes, stored_bytes, manifest) = (Some(stored.0.size_bytes), stored.0.stored_bytes, stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
+        timer.finish_step("candidate");
         // A rank may close only after the next attempt has begun.
         let lifecycle = self.run.get_lifecycle();
         lifecycle.update_state(|state| state.record_candidate(self.attempt));
         block_exits.await?;
         closes.verify_writers(&writers, writer_count, self.attempt.step).await?;
-        // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
-        writers.remove_object().await?;
-        lifecycle.wait_until(|state| state.try_start_verification(self.attempt)).await;
+        timer.finish_step("closes");
         // An inherited array's holders may have lost its fragments before the attempt began.
-        let trusted_version = if self.inherited_arrays.is_empty() { self.map_version } else { MapVersion(0) };
-        // The round above has ended, so the pool knows of every server that failed before it.
-        let readability = Box::pin(verify_readable(container, self.attempt, trusted_version, &candidate));
+        let trusted_map = self.inherited_arrays.is_empty().then_some(&*self.initial_map);
+        let placement = container.get_pool().get_session().get_placement();
+        // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
+        let ((), is_readable) = tokio::try_join!(
+            writers.remove_object(),
+            Box::pin(check_readable(container, self.attempt, trusted_map, &candidate))
+        )?;
+        timer.finish_step("removal");
+        lifecycle.wait_until(|state| state.try_start_verification(self.attempt)).await;
+        // The removal needed every replica, so this session's map has every server that failed before it.
+        let readability = async {
+            if is_readable && !container.has_failure_since(placement.get_map()) {
+                return Ok(());
+            }
+            Box::pin(verify_readable(container, self.attempt, trusted_map, &candidate)).await
+        };
         tokio::try_join!(self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT), readability)?;
+        timer.finish_step("verification");
         self.verify_no_accepted_loss()?;
         let promotion = container.promote_candidate(&candidate, self.attempt.into()).await;
+        timer.finish_step("promotion");
         let outcome = match promotion {
             Ok(_) => PromotionOutcome::Complete,
             Err(Error::OutcomeUnknown(_)) => PromotionOutcome::Unknown,
@@ -200,11 +222,13 @@ impl Ownership {
         &self,
         states: Vec<WriterState>,
         timing: OwnerTiming,
+        timer: &mut CommitTimer,
     ) -> Result<(ManifestHead, Arc<Manifest>)> {
         let container = self.open_commit_container();
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
         let merged = merge_records(&object, &records, self.load_latest_manifest().boxed().shared()).await?;
+        timer.finish_step("merge");
         let open_serials = self.run.get_lifecycle().read_state(|state| state.list_open_predecessors(self.attempt));
         let omitted = self.history.lock().build_record(&merged.manifest, &open_serials);
         let (stored, ()) =

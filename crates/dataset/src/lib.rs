@@ -29,6 +29,7 @@ mod attempt_record;
 mod attributes;
 mod background;
 mod commit;
+mod commit_timer;
 mod coverage;
 mod data_type;
 mod definition;

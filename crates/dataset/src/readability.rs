@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_client::{Container, Error, ObjectId, ReadPosition, Result, RetryTimer, Snapshot};
-use epochstore_protocol::{CheckpointId, MapVersion};
+use epochstore_protocol::{CheckpointId, PoolMap};
 
 use crate::Run;
 use crate::format::open_attempt_object;
@@ -56,19 +56,30 @@ pub(crate) async fn find_unreadable_checkpoints(
     Ok(unreadable)
 }
 
-/// Fails if a part of the attempt in `candidate` stays unreadable for the session's timeout. Servers that return sooner, as
-/// after a restart or a short partition, cost only time. All of its data was stored under `trusted_version` or later.
+/// Returns whether the pool knows of no unreadable part of the attempt in `candidate`. All of its data was stored under
+/// `trusted_map` or later.
+pub(crate) async fn check_readable(
+    container: &Container,
+    attempt: AttemptId,
+    trusted_map: Option<&PoolMap>,
+    candidate: &Snapshot,
+) -> Result<bool> {
+    let unreadable = container.find_unreadable_objects_since(&[candidate.epoch], trusted_map).await?.remove(0);
+    Ok(unreadable.is_empty() || unreadable.is_disjoint(&list_objects(container, attempt, candidate).await?))
+}
+
+/// Fails if [`check_readable`] returns false for the session's timeout. Servers that return sooner, as after a restart or
+/// a short partition, cost only time.
 pub(crate) async fn verify_readable(
     container: &Container,
     attempt: AttemptId,
-    trusted_version: MapVersion,
+    trusted_map: Option<&PoolMap>,
     candidate: &Snapshot,
 ) -> Result<()> {
     let session = container.get_pool().get_session();
     let mut timer = RetryTimer::for_session(session);
     loop {
-        let unreadable = container.find_unreadable_objects_since(&[candidate.epoch], trusted_version).await?.remove(0);
-        if unreadable.is_empty() || unreadable.is_disjoint(&list_objects(container, attempt, candidate).await?) {
+        if check_readable(container, attempt, trusted_map, candidate).await? {
             return Ok(());
         }
         if !timer.wait_for_retry().await {

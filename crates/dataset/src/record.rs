@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use epochstore_client::run_settings::RUN_OBJECT;
-use epochstore_client::{Batch, Container, Error, KeyRange, Object, ReadPosition, Result, Versioned};
+use epochstore_client::{Batch, Container, Error, Object, ReadPosition, Result, Versioned};
 use epochstore_protocol::{INLINE_VALUE_BYTES_MAX, Threshold, decode, define_threshold, encode_into};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -39,7 +39,7 @@ pub(crate) async fn list_array_names(
     prefix: &str,
     position: &ReadPosition,
 ) -> Result<BTreeSet<String>> {
-    Ok(container.list_arrays(prefix, position).await?.value.iter().map(|array| array.get_name().to_owned()).collect())
+    container.list_array_names(prefix, position).await
 }
 
 /// Reads the values of `dkey` whose akeys start with `prefix`, at one epoch and in akey order.
@@ -60,19 +60,8 @@ pub(crate) async fn read_selected_records<T: DeserializeOwned>(
     position: &ReadPosition,
     is_selected: impl Fn(&Bytes) -> bool,
 ) -> Result<Vec<(Bytes, Versioned<T>)>> {
-    let range = KeyRange { prefix: Bytes::copy_from_slice(prefix.as_ref()), after: None, limit: usize::MAX };
-    let (dkey, mut restart_count) = (dkey.as_ref(), 0);
-    let (page, values) = loop {
-        let mut page = object.list_akeys(dkey, &range, position).await?;
-        page.keys.retain(&is_selected);
-        let keys: Vec<_> = page.keys.iter().map(|akey| (dkey, akey)).collect();
-        match object.get_many(&keys, &ReadPosition::Epoch(page.epoch)).await {
-            Err(error) if position.allows_restart(&error, restart_count) => restart_count += 1,
-            result => break (page, result?.value),
-        }
-    };
-    let found = page.keys.iter().zip(values).filter_map(|(akey, value)| Some((akey.clone(), value?)));
-    found
+    let values = object.list_values(dkey.as_ref(), prefix.as_ref(), position, is_selected).await?.into_iter();
+    values
         .map(|(akey, found)| Ok((akey, Versioned { epoch: found.epoch, value: decode_record(&found.value)? })))
         .collect()
 }

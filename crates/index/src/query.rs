@@ -21,6 +21,8 @@ use crate::value_table::{StoredData, make_first_key, select_visible};
 pub const RESULT_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 /// A listing continues in another page after this many entries, and the client splits a lookup with more extents.
 pub(crate) const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(RESULT_ENTRY_COUNT_MAX, 2..=8);
+/// A page of values has at most this many, so that inline ones stay within [`RESULT_BYTES_MAX`].
+const PAGE_VALUE_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 1..=4);
 
 impl Container {
     pub fn run_query(&self, query: &Query, epoch: Epoch) -> Result<QueryResult> {
@@ -28,9 +30,15 @@ impl Container {
         let epoch = epoch.min(LAST_EPOCH);
         match query {
             Query::Extents { object, regions } => self.find_extents(*object, regions, epoch),
-            Query::Values(keys) => self.find_values(keys, epoch),
+            Query::Values(keys) => {
+                self.find_values(keys, epoch).map(|(values, stripes)| QueryResult::Values { values, stripes })
+            }
             Query::ListKeys { object, dkey_prefix, after } => {
                 Ok(self.list_keys(*object, dkey_prefix, after.clone(), epoch))
+            }
+            Query::ListValues { object, dkey, akey_prefix, after } => {
+                let first_key = ValueKey { object: *object, dkey: dkey.clone(), akey: akey_prefix.clone() };
+                self.list_values(first_key, after.as_ref(), epoch)
             }
             Query::ListChunks { object, before, limit } => Ok(self.list_chunks(*object, *before, *limit, epoch)),
             Query::Changes { base, cursor } => self.list_changes(*base, cursor.as_deref(), epoch),
@@ -78,7 +86,11 @@ impl Container {
         Ok(QueryResult::Extents { extents, stripes: self.stripes.get_locations(slots), inline_stripes })
     }
 
-    fn find_values(&self, keys: &[ValueKey], epoch: Epoch) -> Result<QueryResult> {
+    fn find_values(
+        &self,
+        keys: &[ValueKey],
+        epoch: Epoch,
+    ) -> Result<(Vec<Option<VersionedValue>>, Vec<StripeLocation>)> {
         let (mut values, mut slots, mut stripes, mut inline_bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for key in keys {
             let value = self.values.find_visible(key, epoch).map(|(epoch, value)| {
@@ -98,7 +110,7 @@ impl Container {
         stripes.extend(self.stripes.get_locations(slots));
         stripes.sort_unstable_by_key(|location| location.id);
         stripes.dedup_by_key(|location| location.id);
-        Ok(QueryResult::Values { values, stripes })
+        Ok((values, stripes))
     }
 
     fn list_keys(
@@ -112,12 +124,8 @@ impl Container {
         let after = after.map(|(dkey, akey)| ValueKey { object, dkey, akey });
         let first_key = after.as_ref().map_or(&first_key, |after| after.max(&first_key));
         let is_in_range = |key: &ValueKey| key.object == object && key.dkey.starts_with(dkey_prefix);
-        let table_keys = (self.values.versions.range(first_key..).take_while(|(key, _)| is_in_range(key)))
-            .filter_map(|(key, versions)| select_visible(versions, epoch).map(|_| key.clone()));
-        let archived_keys =
-            self.archive.iter_differing_keys(first_key, object, [epoch, Epoch::MAX]).take_while(is_in_range);
         let (mut keys, mut key_bytes) = (Vec::new(), 0);
-        for key in table_keys.merge(archived_keys).filter(|key| Some(key) != after.as_ref()) {
+        for key in self.iter_visible_keys(first_key, &is_in_range, epoch).filter(|key| Some(key) != after.as_ref()) {
             if PAGE_ENTRY_COUNT_MAX.is_reached_by(keys.len()) || key_bytes >= RESULT_BYTES_MAX {
                 return QueryResult::Keys { keys, is_truncated: true };
             }
@@ -125,6 +133,41 @@ impl Container {
             keys.push((key.dkey, key.akey));
         }
         QueryResult::Keys { keys, is_truncated: false }
+    }
+
+    /// The akey of `prefix_key` is the prefix of the listed ones.
+    fn list_values(&self, prefix_key: ValueKey, after: Option<&Bytes>, epoch: Epoch) -> Result<QueryResult> {
+        let ValueKey { object, dkey, akey: prefix } = &prefix_key;
+        let first_key =
+            ValueKey { akey: after.map_or(prefix, |after| after.max(prefix)).clone(), ..prefix_key.clone() };
+        let is_in_range = |key: &ValueKey| key.object == *object && key.dkey == dkey && key.akey.starts_with(prefix);
+        let keys = self.iter_visible_keys(&first_key, &is_in_range, epoch).filter(|key| Some(&key.akey) != after);
+        let keys = Vec::from_iter(keys.take(PAGE_VALUE_COUNT_MAX.get_value() + 1));
+        let mut key_count = keys.len().min(PAGE_VALUE_COUNT_MAX.get_value_for(keys.len()));
+        loop {
+            match self.find_values(&keys[..key_count], epoch) {
+                Ok((values, _)) => {
+                    let is_truncated = key_count < keys.len();
+                    let values = keys.into_iter().zip(values).filter_map(|(key, value)| Some((key.akey, value?)));
+                    return Ok(QueryResult::ValuePage { values: values.collect(), is_truncated });
+                }
+                Err(Error::ResultTooLarge) if key_count > 1 => key_count /= 2,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Iterates from `first_key` in ascending order, up to the first key that fails `is_in_range`.
+    fn iter_visible_keys(
+        &self,
+        first_key: &ValueKey,
+        is_in_range: &impl Fn(&ValueKey) -> bool,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = ValueKey> {
+        let table_keys = (self.values.versions.range(first_key..).take_while(|(key, _)| is_in_range(key)))
+            .filter_map(move |(key, versions)| select_visible(versions, epoch).map(|_| key.clone()));
+        let archived_keys = self.archive.iter_differing_keys(first_key, first_key.object, [epoch, Epoch::MAX]);
+        table_keys.merge(archived_keys.take_while(is_in_range))
     }
 
     fn list_chunks(&self, object: ObjectId, before: Option<u64>, limit: u32, epoch: Epoch) -> QueryResult {

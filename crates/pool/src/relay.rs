@@ -3,17 +3,19 @@
 //!
 //! The tree spans the reachable servers, and its root is the pool service's leader. A relay answers after a round of its
 //! own that started after the request arrived, so a read stays linearizable. Servers may disagree about the tree, and a
-//! relay may fail: the leader is then asked directly.
+//! relay may fail or be late: the leader is then asked directly, and the first answer counts.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::POOL_REQUEST_TIMEOUT;
 use epochstore_protocol::{
     Error, PoolMap, PoolReply, PoolRequest, Result, ServerId, Threshold, Ticket, define_threshold,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Sender;
 use crate::coalescer::Coalescer;
@@ -24,10 +26,14 @@ use crate::node::Node;
 use crate::view::{Update, Versions, ViewState};
 
 const CHILD_COUNT_MAX: Threshold<usize> = define_threshold!(8, 1..=2);
-/// The leader is asked directly if the parent has not answered within this time.
+/// The leader is also asked directly if the parent has not answered a ticket draw or a lookup within this time.
+const URGENT_PARENT_TIMEOUT: Duration = Duration::from_millis(200);
+/// The same for client indexes, for which nothing waits, and whose duplicate draws leave gaps.
 pub(crate) const PARENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for horizons, which the leader delays on purpose.
 const HORIZON_PARENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A late parent gets no urgent request for this long, while the leader answers within [`URGENT_PARENT_TIMEOUT`].
+const BYPASS_DURATION: Duration = Duration::from_secs(2);
 /// While several children are active, a relay passes their requests on once per this interval.
 const MERGE_INTERVAL: Duration = Duration::from_millis(40);
 /// After an idle period, this many further requests pass at once, so that a job's ranks do not wait an interval per level.
@@ -54,6 +60,8 @@ pub(crate) struct Relay {
     index_draws: Coalescer<u32, u32>,
     highest_ticket: Mutex<Ticket>,
     last_release: Mutex<Option<Release>>,
+    /// The end of the last [`BYPASS_DURATION`].
+    bypass_end_time: Mutex<Option<Instant>>,
 }
 
 /// The last relayed request.
@@ -141,30 +149,63 @@ pub(crate) async fn relay_request(
 }
 
 async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
-    if let Some((child, parent)) = find_relay(node, &request) {
-        let relayed = PeerRequest::Relay { child, known: node.view.get_versions(), request: request.clone() };
-        let timeout = match request {
-            MergeableRequest::AdvanceHorizons(_) => HORIZON_PARENT_TIMEOUT,
-            _ => PARENT_TIMEOUT,
-        };
-        // A new map or leader means that the parent, or a server above it, may have failed.
-        let tree_change = node.view.wait_for_state({
-            let known = get_tree_version(&node.view.get_state());
-            move |state| (get_tree_version(state) != known).then_some(())
-        });
-        let result = tokio::select! {
-            result = node.call_server(&parent, relayed, timeout) => result,
-            () = tree_change => Err(Error::Unavailable("the map or the leader has changed".into())),
-        };
-        let apply_reply = |(update, ticket, client_index)| {
-            node.relay.record_ticket(ticket);
-            node.view.apply_update(update).map(|()| client_index)
-        };
-        match result.and_then(apply_reply) {
-            Ok(client_index) => return Ok(client_index),
-            Err(error) => tracing::debug!(parent, %error, "bypassing a relay"),
+    let Some((child, parent, address)) = find_relay(node, &request) else { return send_to_leader(node, request).await };
+    let (parent_timeout, is_urgent) = match request {
+        MergeableRequest::Synchronize | MergeableRequest::DrawTicket => (URGENT_PARENT_TIMEOUT, true),
+        MergeableRequest::DrawClientIndexes(_) => (PARENT_TIMEOUT, false),
+        MergeableRequest::AdvanceHorizons(_) => (HORIZON_PARENT_TIMEOUT, false),
+    };
+    let bypass_end_time = &node.relay.bypass_end_time;
+    if is_urgent && bypass_end_time.lock().is_some_and(|time| Instant::now() < time) {
+        let start_time = Instant::now();
+        let result = send_to_leader(node, request).await;
+        // A leader that is late itself must not get every server's requests.
+        bypass_end_time.lock().take_if(|_| start_time.elapsed() > URGENT_PARENT_TIMEOUT);
+        return result;
+    }
+    let mut relayed = pin!(call_parent(node, (child, parent, &address), request.clone()));
+    match timeout(parent_timeout, &mut relayed).await {
+        Ok(Ok(client_index)) => return Ok(client_index),
+        Ok(Err(error)) => {
+            tracing::debug!(parent = address, %error, "bypassing a relay");
+            return send_to_leader(node, request).await;
+        }
+        Err(_) => tracing::debug!(parent = address, "bypassing a late relay"),
+    }
+    let start_time = Instant::now();
+    tokio::select! {
+        Ok(client_index) = relayed => Ok(client_index),
+        result = send_to_leader(node, request) => {
+            if is_urgent && result.is_ok() && start_time.elapsed() <= URGENT_PARENT_TIMEOUT {
+                *bypass_end_time.lock() = Some(Instant::now() + BYPASS_DURATION);
+            }
+            result
         }
     }
+}
+
+/// Fails as soon as the parent's map entry or the leader changes. The parent handles the failures of the servers above it.
+async fn call_parent(
+    node: &Arc<Node>,
+    (child, parent, address): (ServerId, ServerId, &str),
+    request: MergeableRequest,
+) -> Result<u32> {
+    let get_edge_version = |state: &ViewState| {
+        let entry = state.publication.map.as_ref().and_then(|map| map.get_server(parent));
+        (entry.map(|entry| entry.changed_version), state.leader.as_ref().map(|leader| leader.leadership))
+    };
+    let known_version = get_edge_version(&node.view.get_state());
+    let edge_change = node.view.wait_for_state(|state| (get_edge_version(state) != known_version).then_some(()));
+    let relayed = PeerRequest::Relay { child, known: node.view.get_versions(), request };
+    let (update, ticket, client_index) = tokio::select! {
+        result = node.call_server(address, relayed, POOL_REQUEST_TIMEOUT) => result?,
+        () = edge_change => return Err(Error::Unavailable("the parent's state or the leader has changed".into())),
+    };
+    node.relay.record_ticket(ticket);
+    node.view.apply_update(update).map(|()| client_index)
+}
+
+async fn send_to_leader(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
     let request = match request {
         MergeableRequest::DrawTicket => PoolRequest::DrawTicket,
         MergeableRequest::DrawClientIndexes(count) => PoolRequest::DrawClientIndexes(count),
@@ -183,12 +224,8 @@ async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<u
     }
 }
 
-fn get_tree_version(state: &ViewState) -> impl PartialEq + use<> {
-    (state.publication.get_versions().map, state.leader.as_ref().map(|leader| leader.leadership))
-}
-
-/// Returns this server's id and its parent's address, unless the parent is the leader.
-fn find_relay(node: &Node, request: &MergeableRequest) -> Option<(ServerId, String)> {
+/// Returns this server's id, and its parent's id and address, unless the parent is the leader.
+fn find_relay(node: &Node, request: &MergeableRequest) -> Option<(ServerId, ServerId, String)> {
     let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
     if matches!(request, MergeableRequest::DrawTicket | MergeableRequest::DrawClientIndexes(_))
         && !DIRECT_TICKET_SERVER_COUNT_MAX.is_exceeded_by(map.servers.len())
@@ -197,7 +234,7 @@ fn find_relay(node: &Node, request: &MergeableRequest) -> Option<(ServerId, Stri
     }
     let leader = map.find_server(&node.view.get_leader()?.address)?.0;
     let parent = find_parent(&map, leader, server).filter(|&parent| parent != leader)?;
-    Some((server, map.get_server(parent)?.address.clone()))
+    Some((server, parent, map.get_server(parent)?.address.clone()))
 }
 
 /// Ranks start at the leader and ascend with the ids. Returns `None` for the leader and for an unreachable server.

@@ -66,6 +66,17 @@ pub enum Query {
     EpochOnly(Option<ObjectId>),
     /// Like `EpochOnly`, for these boxes of an array.
     EpochOfExtents(ObjectId, Vec<ChunkRegion>),
+    /// Lists the visible values of one dkey in ascending akey order. Answered by [`QueryResult::ValuePage`].
+    ListValues {
+        /// The object.
+        object: ObjectId,
+        /// The dkey.
+        dkey: Bytes,
+        /// Only akeys that start with this are listed.
+        akey_prefix: Bytes,
+        /// Only akeys above this are listed.
+        after: Option<Bytes>,
+    },
 }
 
 /// A part of an extent that no later write or punch hides.
@@ -136,4 +147,11 @@ pub enum QueryResult {
     },
     /// The query has no result.
     Empty,
+    /// One page of values.
+    ValuePage {
+        /// Each value with its akey. [`Query::Values`] locates the stripes of those that are not inline.
+        values: Vec<(Bytes, VersionedValue)>,
+        /// Whether another page follows.
+        is_truncated: bool,
+    },
 }

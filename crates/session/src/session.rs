@@ -169,6 +169,14 @@ impl Session {
         self.shared.maps.get_placement()
     }
 
+    /// Starts to connect to every reachable server, for a caller that will send requests to all groups. It waits for nothing.
+    pub fn open_connections(&self) {
+        let placement = self.get_placement();
+        for entry in placement.get_map().servers.iter().filter(|entry| entry.is_reachable()) {
+            self.shared.data_connections.main.open_connection(&entry.address);
+        }
+    }
+
     /// Asks a server for the pool time if the local monotonic clock alone has advanced the estimate for long.
     pub async fn refresh_stale_clock(&self) -> Result<()> {
         if self.shared.clock.is_stale() {

@@ -313,6 +313,11 @@ impl Connector {
         self.0.dialer.write_backlog_time.lock().is_some_and(|time| time.elapsed() < WRITE_BACKLOG_LIFETIME)
     }
 
+    /// Starts to connect to `address` unless it has a connection, so that a later request needs no handshake.
+    pub fn open_connection(&self, address: &str) {
+        self.get_or_open_connection(address);
+    }
+
     /// Closes the connection to `address`, which fails its outstanding requests.
     pub fn close_connection(&self, address: &str) {
         if let Some(unresponsive_time) = self.get_unresponsive_time(address) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use epochstore_archive::ArchiveId;
 use epochstore_client::run_settings::{IMPORTS_DKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Container, Epoch, Error, KeyRange, Object, ReadPosition, Result, Snapshot, Versioned};
-use epochstore_protocol::{CatalogVersion, MapVersion, RunMarker, SnapshotKind};
+use epochstore_protocol::{CatalogVersion, RunMarker, SnapshotKind};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -322,7 +322,7 @@ impl ImportAttempt {
         let verify_data = async {
             let variables = checkpoint.list_variables().await?;
             verify_created_arrays(&checkpoint, &Vec::from_iter(&variables)).await?;
-            verify_readable(&container, attempt, MapVersion(0), &candidate).await
+            verify_readable(&container, attempt, None, &candidate).await
         };
         Box::pin(verify_data).await.map_err(|error| match error {
             Error::DataUnreadable(cause) | Error::NotFound(cause) => Error::DataUnreadable(format!(

@@ -67,6 +67,34 @@ fn pages_of_keys_and_changes_list_everything_once() {
 }
 
 #[test]
+fn pages_of_values_have_each_akey_of_the_prefix_once_and_fit_in_a_result() {
+    let mut driver = Driver::default();
+    let build_key =
+        |dkey: &str, akey: String| ValueKey { object: OBJECT, dkey: dkey.to_owned().into(), akey: akey.into() };
+    let keys = Vec::from_iter((0..2500).map(|index| build_key("d", format!("b{index:04}"))));
+    let other_keys = [("c", "b"), ("d", "a"), ("d", "c"), ("dd", "b")].map(|(dkey, akey)| build_key(dkey, akey.into()));
+    let puts = keys.iter().chain(&other_keys).map(|key| make_put(key.clone(), INLINE_VALUE_BYTES_MAX));
+    let epoch = driver.commit(&make_metadata_update(puts.collect()));
+    driver.commit(&make_metadata_update(vec![make_put(build_key("d", "b00000".into()), 1)]));
+
+    let mut actual = Vec::<(_, _)>::new();
+    for is_last_page in [false, false, true] {
+        let after = actual.last().map(|(akey, _)| Clone::clone(akey));
+        let query = Query::ListValues { object: OBJECT, dkey: "d".into(), akey_prefix: "b".into(), after };
+        let result = driver.index.run_query(CONTAINER, &query, epoch);
+        let Ok(QueryResult::ValuePage { values, is_truncated }) = result else {
+            panic!("unexpected result {result:?}")
+        };
+        assert_eq!(is_truncated, !is_last_page);
+        actual.extend(values);
+    }
+    assert!(actual.iter().map(|(akey, _)| akey).eq(keys.iter().map(|key| &key.akey)));
+    let expected = driver.index.run_query(CONTAINER, &Query::Values(keys[..2].to_vec()), epoch).unwrap();
+    let values = actual[..2].iter().map(|(_, value)| Some(value.clone())).collect();
+    assert!(expected == QueryResult::Values { values, stripes: Vec::new() });
+}
+
+#[test]
 fn a_rollback_leaves_no_difference_to_its_snapshot() {
     let mut driver = Driver::default();
     let base = driver.write(&[make_region(0, &[(0, 9), (0, 9)])]);

@@ -6,7 +6,8 @@ use std::time::Duration;
 use epochstore_pool::PoolNode;
 use epochstore_pool::Sender;
 use epochstore_protocol::{
-    Epoch, Error, Incarnation, MapVersion, NewServer, PoolReply, PoolRequest, ServerId, ServerState, UpdateAttempt,
+    Epoch, Error, Incarnation, MapVersion, NewServer, PoolReply, PoolRequest, ServerId, ServerState, Ticket,
+    UpdateAttempt,
 };
 use futures::future::join_all;
 
@@ -95,6 +96,24 @@ async fn lookups_are_current_and_bypass_failed_relays() {
         let open = |index| cluster.get_node(index).execute_request(PoolRequest::OpenContainer(name.clone()));
         for reply in join_all(cluster.list_running().into_iter().map(open)).await {
             assert_eq!(reply, expected, "round={round}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tickets_ascend_while_a_relay_hangs_and_after_it_resumes() {
+    const SERVER_COUNT: usize = 44;
+    let cluster = Cluster::start(SERVER_COUNT).await;
+    let relay = (cluster.list_voters().await[0] + 1) % SERVER_COUNT;
+    let mut highest_ticket = Ticket::default();
+    for round in 0..12 {
+        cluster.get_faults(relay).is_ignoring_requests.store((2..8).contains(&round), Ordering::Relaxed);
+        let draws = (0..SERVER_COUNT).map(|index| cluster.get_node(index).execute_request(PoolRequest::DrawTicket));
+        let earlier_ticket = highest_ticket;
+        for reply in join_all(draws).await {
+            let Ok(PoolReply::Ticket(ticket)) = reply else { panic!("round={round} reply={reply:?}") };
+            assert!(ticket > earlier_ticket, "round={round} ticket={ticket:?} earlier_ticket={earlier_ticket:?}");
+            highest_ticket = highest_ticket.max(ticket);
         }
     }
 }

@@ -1,24 +1,40 @@
 //! The checks of a client's pool service request that need the groups or the client's role.
 
+use std::collections::VecDeque;
 use std::net::IpAddr;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochstore_pool::{Caller, PoolNode, Sender};
 use epochstore_protocol::{
-    Claims, ContainerId, CredentialId, Epoch, Error, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
-    PoolRequest, Result, Role, UpdateAttempt,
+    Claims, ContainerId, CredentialId, Epoch, Error, GroupId, GroupReply, GroupRequest, HistoryStamp, MapVersion,
+    PoolReply, PoolRequest, Result, Role, UpdateAttempt,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::Credential;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::update_queues::UpdateQueues;
 
 /// Shorter than a client's timeout, so that the client learns which group does not answer.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A candidate's epoch is closed this long after its recording. The committing client has then closed it in the groups
+/// that answer promptly, so that those log no further entry.
+const CANDIDATE_CLOSE_DELAY: Duration = Duration::from_millis(30);
+/// Upper bound of the remembered [`EpochClosure`]s. A forgotten one is repeated.
+const CLOSURE_COUNT_MAX: usize = 64;
+
+/// The round that closes a candidate's epoch in every group, which its promotion joins instead of starting one.
+struct EpochClosure {
+    epoch: Epoch,
+    /// A later accepted loss or restore, which changes this, may have undone the round.
+    stamp: HistoryStamp,
+    completion: Arc<OnceCell<()>>,
+}
 
 /// Passes clients' requests to the pool service.
 pub(super) struct PoolGateway {
@@ -27,15 +43,22 @@ pub(super) struct PoolGateway {
     /// Started by the first request that needs the groups.
     session: OnceLock<Session>,
     update_queues: UpdateQueues,
+    closures: Mutex<VecDeque<EpochClosure>>,
 }
 
 impl PoolGateway {
     pub(super) fn new(node: PoolNode, credential: Credential) -> Self {
-        Self { node, credential, session: OnceLock::new(), update_queues: UpdateQueues::default() }
+        Self {
+            node,
+            credential,
+            session: OnceLock::new(),
+            update_queues: UpdateQueues::default(),
+            closures: Mutex::default(),
+        }
     }
 
     pub(super) async fn execute_request(
-        &self,
+        self: &Arc<Self>,
         claims: Claims,
         issuer: Option<CredentialId>,
         address: Option<IpAddr>,
@@ -43,11 +66,51 @@ impl PoolGateway {
         attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
         let queue = self.update_queues.select_queue(&request);
+        let is_candidate = matches!(request, PoolRequest::RecordCandidate { .. });
         let execution = self.check_and_forward_request(claims, issuer, address, request, attempt);
-        match queue {
+        let reply = match queue {
             Some(queue) => queue.run_update(execution).await,
             None => execution.await,
+        };
+        if is_candidate && let Ok(PoolReply::Snapshot(candidate)) = &reply {
+            self.start_closure(candidate.epoch);
         }
+        reply
+    }
+
+    /// Closes `epoch` in the background, beside the client's own last round through the groups.
+    fn start_closure(self: &Arc<Self>, epoch: Epoch) {
+        let (Ok(stamp), completion) = (self.node.continue_history(None), Arc::<OnceCell<()>>::default()) else {
+            return;
+        };
+        {
+            let mut closures = self.closures.lock();
+            closures.truncate(CLOSURE_COUNT_MAX - 1);
+            closures.push_front(EpochClosure { epoch, stamp, completion: completion.clone() });
+        }
+        let gateway = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(CANDIDATE_CLOSE_DELAY).await;
+            // The promotion repeats a round that has failed.
+            let _ = completion.get_or_try_init(|| gateway.close_groups(epoch)).await;
+        });
+    }
+
+    /// Returns once every group has closed `epoch`.
+    async fn close_epoch(&self, epoch: Epoch) -> Result<()> {
+        let stamp = self.node.continue_history(None)?;
+        let is_match = |closure: &EpochClosure| (closure.epoch, closure.stamp) == (epoch, stamp);
+        let closure = {
+            let mut closures = self.closures.lock();
+            closures.iter().position(is_match).and_then(|index| closures.remove(index))
+        };
+        let completion = closure.map(|closure| closure.completion).unwrap_or_default();
+        completion.get_or_try_init(|| self.close_groups(epoch)).await.copied()
+    }
+
+    async fn close_groups(&self, epoch: Epoch) -> Result<()> {
+        let groups = self.list_groups().await?;
+        try_join_all(groups.map(|group| self.request_epoch(group, GroupRequest::Close(epoch)))).await.map(drop)
     }
 
     async fn check_and_forward_request(
@@ -78,8 +141,7 @@ impl PoolGateway {
                 self.verify_issued_epoch(epoch).await?;
                 // Failover in every group takes a log that ends below a snapshot for an old disk.
                 if needs_closed_epoch {
-                    let groups = self.list_groups().await?;
-                    try_join_all(groups.map(|group| self.request_epoch(group, GroupRequest::Close(epoch)))).await?;
+                    self.close_epoch(epoch).await?;
                 }
             }
         }
