@@ -128,7 +128,7 @@ class RankBenchmarkTest(unittest.TestCase):
 
     def test_unequal_racks_cannot_beat_their_limit(self) -> None:
         self.require_limited_links()
-        arguments = "--racks 6 --slow-racks 2 --link-mbit 20 --variables 20 --piece-bytes 400000"
+        arguments = "--racks 6 --slow-racks 2 --host-links 8 --link-mbit 20 --variables 20 --piece-bytes 400000"
         result = self.run_benchmark(arguments, is_pool_shared=False)
         self.assertEqual(result["restart"]["verified_bytes"], 4 * 20 * 8 * 37**3)
         for figures in (result["checkpoints"][0], result["restart"]):

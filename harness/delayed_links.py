@@ -3,17 +3,17 @@
 import collections
 import contextlib
 import fcntl
+import multiprocessing
 import os
 import select
 import socket
 import struct
-import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self
 
+from harness.assertions import assert_true
 from harness.loopback_links import run_tc_commands
 from harness.processes import run_command
 from harness.routed_links import MTU, Host
@@ -24,15 +24,17 @@ SOURCE_ADDRESS = slice(12, 16)
 # Seconds of delay that a host gains per second. A sudden delay would count as silence.
 DELAY_GROWTH = 0.5
 POLL_SECONDS = 0.005
+FORWARDER_NICENESS = -20
 
 
 class PacketDelays:
-    """A TUN device in the namespace of the `Router`, whose packets a thread writes back later."""
+    """A TUN device in the namespace of the `Router`, whose packets a child process writes back later."""
 
     def __init__(self, delay_seconds: float) -> None:
         self.delay_seconds = delay_seconds
         # The time at which each host's delay began, by its packed address.
         self.start_times: dict[bytes, float] = {}
+        self.receiver, self.sender = multiprocessing.Pipe(duplex=False)
         self.descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         fcntl.ioctl(self.descriptor, TUNSETIFF, struct.pack("16sH22x", DEVICE.encode(), IFF_TUN | IFF_NO_PI))
         run_command("ip", "link", "set", DEVICE, "up", "mtu", MTU, "txqueuelen", 30000)
@@ -41,6 +43,7 @@ class PacketDelays:
 
     def start_delay(self, host: Host) -> None:
         self.start_times[socket.inet_aton(host.address)] = time.monotonic()
+        self.sender.send(self.start_times)
         device, action = host.router_device, f"action mirred egress redirect dev {DEVICE}"
         redirection = f"filter add dev {device} parent ffff: protocol ip u32 match u32 0 0 {action}"
         run_tc_commands([f"qdisc add dev {device} ingress", redirection])
@@ -48,12 +51,18 @@ class PacketDelays:
     def end_delay(self, host: Host) -> None:
         """The host's delayed packets arrive at once."""
         del self.start_times[socket.inet_aton(host.address)]
+        self.sender.send(self.start_times)
         run_tc_commands([f"qdisc delete dev {host.router_device} ingress"])
 
-    def forward_packets(self, is_finished: threading.Event) -> None:
+    def forward_packets(self) -> None:
+        parent_pid = os.getppid()
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, 0, FORWARDER_NICENESS)
         queues: dict[bytes, collections.deque[tuple[float, bytes]]] = collections.defaultdict(collections.deque)
-        while not is_finished.is_set():
-            select.select([self.descriptor], [], [], POLL_SECONDS)
+        while os.getppid() == parent_pid:
+            readable, _, _ = select.select([self.descriptor, self.receiver.fileno()], [], [], POLL_SECONDS)
+            if self.receiver.fileno() in readable:
+                self.start_times = self.receiver.recv()
             now = time.monotonic()
             with contextlib.suppress(BlockingIOError):
                 while packet := os.read(self.descriptor, MTU):
@@ -65,11 +74,12 @@ class PacketDelays:
 
     @contextlib.contextmanager
     def run_forwarding(self) -> Iterator[Self]:
-        is_finished = threading.Event()
-        with ThreadPoolExecutor(1) as executor:
-            task = executor.submit(self.forward_packets, is_finished)
-            try:
-                yield self
-            finally:
-                is_finished.set()
-            task.result()
+        """Call this before any thread starts. A forwarding thread would stall while others hold the GIL."""
+        process = multiprocessing.get_context("fork").Process(target=self.forward_packets, daemon=True)
+        process.start()
+        try:
+            yield self
+            assert_true(process.is_alive(), f"the forwarding of delayed packets ended with status {process.exitcode}")
+        finally:
+            process.kill()
+            process.join()

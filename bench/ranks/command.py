@@ -38,6 +38,9 @@ CASES = {
     # The main job's proportions, with a thousandth of its rates and of each rank's bytes.
     "scale-model": "--servers 20 --host-links 24 --link-mbit 200 --device-limits 23.84 --ranks 1536 "
     "--restart-ranks 1024 --workload columns --variables 20 --piece-bytes 150528",
+    # Loopback links would limit this size, because one kernel thread passes all their packets.
+    "scale-model-large": "--racks 36 --host-links 44 --link-mbit 400 --ranks 2816 --restart-ranks 1872 "
+    "--workload columns --variables 20 --piece-bytes 150528",
     # The main job's pieces, with one stripe per rank. The rate is low enough for a development build on four cores.
     "unequal-racks": "--racks 32 --slow-racks 4 --link-mbit 20 --queue-kib 512 --ranks 256 --restart-ranks 168 "
     "--workload columns --variables 128 --piece-bytes 19200 --idle-seconds 1 --directory /dev/shm",
@@ -141,7 +144,7 @@ def parse_options(case: str) -> argparse.Namespace:
         (options.link_fault and options.kill_at is not None, "--link-fault cannot be combined with --kill-at"),
         (options.link_fault and options.servers_down, "--link-fault cannot be combined with --servers-down"),
         (options.racks and not options.link_mbit, "--racks needs --link-mbit"),
-        (options.racks and has_link_option, "--racks excludes --link-fault, --lossless and --host-links"),
+        (options.racks and (options.link_fault or options.lossless), "--racks excludes --link-fault and --lossless"),
         (options.racks and options.servers_down, "--racks cannot be combined with --servers-down"),
         (not 0 <= options.slow_racks < max(1, options.racks), "--slow-racks must be from 0 to --racks minus 1"),
         (options.slow_delay < 0, "--slow-delay must not be negative"),
@@ -351,5 +354,5 @@ def main() -> None:
         finally:
             if options.host_index == 0:
                 print_result(result)
-        if options.racks:
+        if options.racks and not options.host_links:
             print_summary(result)

@@ -123,7 +123,8 @@ def start_job(
         "keep_count": 0,
         "is_root_defining": int(options.root_defines),
         "fields_path": options.fields_path,
-        "host_link_count": options.host_links,
+        # Ranks in a routed host's namespace already have its address.
+        "host_link_count": 0 if any(command_prefixes) else options.host_links,
         "is_zero_copy": int(options.zero_copy),
         "is_zipf": 0,
     } | overrides

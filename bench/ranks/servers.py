@@ -164,6 +164,9 @@ class Servers:
         def gather_traces() -> None:
             if traces := self.hosts.reduce_reports(Report(records=[recorder.export_trace()])).records:
                 figures["timeline"] = summarize_traces(traces, direction)
+                # With racks this process samples the router, which has neither ranks nor servers.
+                for phase in figures["timeline"].values() if self.racks else []:
+                    phase.pop("client_hosts", None)
 
         add_map_sample(self.map_metrics)
         try:

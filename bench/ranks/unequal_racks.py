@@ -52,12 +52,13 @@ def read_idle_seconds() -> float:
 
 
 class UnequalRacks:
-    """Moves this process to a router's network namespace. Each rack is one host, and the client hosts have no limit."""
+    """Moves this process to a router's network namespace. Each rack is one host. Only --host-links limits clients."""
 
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.router = options, Router(options.queue_kib)
         self.racks = self.router.add_hosts(options.racks, options.link_mbit)
-        self.client_hosts = self.router.add_hosts(CLIENT_HOST_COUNT)
+        client_mbit = options.link_mbit if options.host_links else 0
+        self.client_hosts = self.router.add_hosts(options.host_links or CLIENT_HOST_COUNT, client_mbit)
         self.rate_fractions: dict[int, float] = {}
         self.operation_count = 0
         self.delays = PacketDelays(options.slow_delay) if options.slow_delay else None
@@ -142,9 +143,10 @@ class UnequalRacks:
         ]
 
     def compare_with_limit(self, figures: Record, stored_bytes: float) -> Record:
-        """The limit is the time in which all racks' links together carry `stored_bytes`."""
+        """The limit is the time in which the links of all racks, or else of all client hosts, carry `stored_bytes`."""
         slow_count = self.options.slow_racks
         link_count = len(self.racks) - slow_count + sum(list_rate_fractions(slow_count))
+        link_count = min(link_count, self.options.host_links or link_count)
         limit_seconds = stored_bytes / (link_count * self.options.link_mbit * 1e6 / 8 * PAYLOAD_FRACTION)
         return {
             "time_over_limit": figures["seconds"] / limit_seconds,
