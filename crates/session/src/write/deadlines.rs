@@ -12,8 +12,10 @@ use tokio::time::Instant;
 
 /// Covers the scheduling delays of a healthy server.
 const GRANT_TIMEOUT_MIN: Duration = Duration::from_millis(20);
-/// The grant timeout grows by the typical latency divided by this, which is the time that the fast servers are idle.
-const LATENCY_DIVISOR: u32 = 16;
+/// The grant timeout also has one typical transfer, or the typical latency divided by this. Fast servers are idle meanwhile.
+const LATENCY_DIVISOR: u32 = 32;
+/// The queues count as drained once one in this many has ended.
+const QUEUE_DIVISOR: usize = 3;
 /// A second payload costs bytes, so it waits for this long and for [`TRANSFER_FACTOR`] typical transfers.
 const RECEIPT_TIMEOUT_MIN: Duration = Duration::from_millis(800);
 const TRANSFER_FACTOR: u32 = 4;
@@ -60,8 +62,8 @@ impl Deadlines {
         Some(Self {
             start_time,
             median_time,
-            queue_end_time: select_value(samples, last_index / 2, |times| times.queue_end_time),
-            grant_timeout: GRANT_TIMEOUT_MIN + transfer_duration + (median_time - start_time) / LATENCY_DIVISOR,
+            queue_end_time: select_value(samples, samples.len() / QUEUE_DIVISOR, |times| times.queue_end_time),
+            grant_timeout: GRANT_TIMEOUT_MIN + transfer_duration.max((median_time - start_time) / LATENCY_DIVISOR),
             receipt_timeout: RECEIPT_TIMEOUT_MIN.max(transfer_duration * TRANSFER_FACTOR),
         })
     }
@@ -114,15 +116,15 @@ mod tests {
 
     #[test]
     fn a_fragment_is_overdue_only_once_the_other_queues_have_drained() {
-        assert_eq!(compute_milliseconds(8000, 0, &[0], false), 8550);
-        assert_eq!(compute_milliseconds(8000, 11_000, &[0], false), 11_550);
-        assert_eq!(compute_milliseconds(8000, u32::MAX.into(), &[0], false), 24_550);
+        assert_eq!(compute_milliseconds(8000, 0, &[0], false), 8270);
+        assert_eq!(compute_milliseconds(8000, 11_000, &[0], false), 11_270);
+        assert_eq!(compute_milliseconds(8000, u32::MAX.into(), &[0], false), 24_270);
     }
 
     #[test]
     fn a_sent_payload_and_each_further_request_wait_longer() {
-        assert_eq!(compute_milliseconds(32, 0, &[0], false), 84);
-        assert_eq!(compute_milliseconds(32, 0, &[0, 84], false), 188);
+        assert_eq!(compute_milliseconds(32, 0, &[0], false), 82);
+        assert_eq!(compute_milliseconds(32, 0, &[0, 82], false), 182);
         assert_eq!(compute_milliseconds(32, 0, &[0], true), 800);
         assert_eq!(compute_milliseconds(32, 0, &[0, 800], true), 2400);
     }
