@@ -23,6 +23,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
+use crate::balance_deferral::BalanceDeferral;
 use crate::dead_clients::ClientActivity;
 use crate::delete::DeleteQueue;
 use crate::downtime::DowntimeTable;
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     pub throttle: Throttle,
     pub counters: Counters,
     pub downtimes: Mutex<DowntimeTable>,
+    pub balance_deferral: Mutex<BalanceDeferral>,
     /// The orders that this server has sent as a leader, by executor.
     pub repair_orders: OutstandingRequests,
     /// The fetches of the orders that this server executes, by holder.
@@ -88,6 +90,7 @@ impl Context {
             catalogs: options.catalogs,
             counters: Counters::default(),
             downtimes: Mutex::default(),
+            balance_deferral: Mutex::default(),
             repair_orders: OutstandingRequests::default(),
             source_fetches: OutstandingRequests::default(),
             fetch_window: RequestWindow::new(repair::FETCH_WINDOW),
@@ -117,6 +120,11 @@ impl Context {
             }
             new_placement.await;
         }
+    }
+
+    /// Servers get equal shares, so this server's data is an estimate of any other's.
+    pub fn sum_stored_bytes(&self) -> u64 {
+        self.stores.iter().map(|store| store.get_status().stored_bytes).sum()
     }
 
     pub fn get_catalog(&self) -> Arc<Catalog> {

@@ -29,6 +29,10 @@ pub(crate) enum Obstacle {
         server: ServerId,
         deadline: Instant,
     },
+    /// Moves that only balance the pool wait for the end of the clients' load, at most until `deadline`.
+    ClientLoad {
+        deadline: Instant,
+    },
 }
 
 #[derive(Default)]
@@ -163,6 +167,10 @@ impl DamageTable {
             Obstacle::Delay { server, deadline } => {
                 let seconds = deadline.checked_duration_since(Instant::now())?.as_secs_f64().ceil();
                 Some(format!("server {server} has {seconds} s left to return before its data moves"))
+            }
+            Obstacle::ClientLoad { deadline } => {
+                let seconds = deadline.checked_duration_since(Instant::now())?.as_secs_f64().ceil();
+                Some(format!("the pool is busy, and moves that only balance it yield for up to {seconds} s more"))
             }
         }
     }

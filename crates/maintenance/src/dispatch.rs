@@ -2,6 +2,7 @@
 //! See `journal/distributed-rebuild.md`.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochstore_group::Relocation;
@@ -28,6 +29,24 @@ const DEFERRAL_DELAY: Duration = Duration::from_millis(500);
 /// How long a busy server gets no order of this group. Its queued fetches last about twice as long.
 const BUSY_DELAY: Duration = FETCH_WINDOW.target_latency;
 
+/// The state of a pass over the stripes that only unbalance the pool, while it may be deferred.
+#[derive(Default)]
+pub(crate) struct DeferrablePass {
+    is_deferred: AtomicBool,
+}
+
+impl DeferrablePass {
+    pub fn is_deferred(&self) -> bool {
+        self.is_deferred.load(Ordering::Relaxed)
+    }
+
+    /// Defers the rest of the pass unless this server is idle. Returns whether it is deferred.
+    pub fn defer_under_load(&self, context: &Context) -> bool {
+        self.is_deferred.fetch_or(!context.throttle.is_server_idle(), Ordering::Relaxed);
+        self.is_deferred()
+    }
+}
+
 /// The orders of one group.
 pub(crate) struct Dispatcher<'a> {
     context: &'a Context,
@@ -50,20 +69,26 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Has the fragments of `moves` stored, from those with `source_indexes`. Returns the relocations to log.
+    /// Has the fragments of `moves` stored, from those with `source_indexes`. Returns the relocations to log, which
+    /// are none once `pass` is deferred.
     pub async fn move_fragments(
         &self,
         scope: StripeScope,
         stripe: &StripeLocation,
         source_indexes: Vec<u8>,
         moves: Vec<FragmentMove>,
+        pass: Option<&DeferrablePass>,
     ) -> Result<Vec<Relocation>> {
-        let expiry_fence = Default::default();
-        let mut order = Box::new(RepairOrder { stripe: stripe.clone(), source_indexes, moves, expiry_fence });
+        let (expiry_fence, requires_idle_server) = (Default::default(), pass.is_some());
+        let mut order =
+            Box::new(RepairOrder { stripe: stripe.clone(), source_indexes, moves, expiry_fence, requires_idle_server });
         let window = if order.is_critical() { &self.critical_window } else { &self.window };
         let key = (scope.container, stripe.id);
         let mut slot = window.acquire_slot(1).await;
         loop {
+            if pass.is_some_and(|pass| pass.defer_under_load(self.context)) {
+                return Ok(Vec::new());
+            }
             let executor = self.wait_for_executor(&order).await;
             order.expiry_fence = self.context.read_group(scope.group, |view| view.expiry_fence)?;
             let _request = self.context.repair_orders.begin_request(executor);
@@ -71,6 +96,10 @@ impl<'a> Dispatcher<'a> {
             match self.context.session.call_holder(executor, scope, request, SmallVec::new()).await?.response {
                 Response::Repair(RepairReply::Busy) if !order.is_copy() => {
                     self.busy_deadlines.lock().insert((order.is_critical(), executor), Instant::now() + BUSY_DELAY);
+                }
+                Response::Repair(RepairReply::NotIdle) if order.requires_idle_server => {
+                    slot.reset_window();
+                    pass.iter().for_each(|pass| pass.is_deferred.store(true, Ordering::Relaxed));
                 }
                 Response::Repair(RepairReply::Deferred) => {
                     slot.reset_window();

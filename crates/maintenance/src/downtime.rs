@@ -52,7 +52,7 @@ impl DowntimeTable {
             return;
         }
         let is_start_unknown = std::mem::replace(&mut self.map_version, map.version) == MapVersion::default();
-        let delay = Duration::from_secs(stored_bytes / BYTES_PER_DELAY_SECOND).min(DELAY_MAX);
+        let delay = compute_rebuild_delay(stored_bytes);
         for (server, entry) in map.iter_servers() {
             // The delay of a server that is stopped for maintenance starts when its window ends.
             let is_down = entry.state == ServerState::Down && entry.has_started() && !map.is_in_maintenance(server);
@@ -69,11 +69,13 @@ impl DowntimeTable {
     }
 }
 
+pub(crate) fn compute_rebuild_delay(stored_bytes: u64) -> Duration {
+    Duration::from_secs(stored_bytes / BYTES_PER_DELAY_SECOND).min(DELAY_MAX)
+}
+
 /// Brings the table of `context` up to its current map, and returns that map's version.
 pub(crate) fn update_downtimes(context: &Context) -> MapVersion {
-    // Servers get equal shares, so this server's data is an estimate of any other's.
-    let stored_bytes = context.stores.iter().map(|store| store.get_status().stored_bytes).sum();
-    let placement = context.get_placement();
+    let (placement, stored_bytes) = (context.get_placement(), context.sum_stored_bytes());
     context.downtimes.lock().record_map(placement.get_map(), stored_bytes, Instant::now());
     placement.get_map().version
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochstore_group::LeaderView;
 use epochstore_placement::{Placement, SubstitutePolicy};
@@ -21,8 +20,8 @@ pub(crate) struct LedGroup {
     pub new_damage: Notify,
     /// Makes rebuild start over, because a holder has lost or regained a device.
     pub inventory_changed: Notify,
-    /// Set from when a substitute is overloaded until all are vacated. Accessed only under a host's lock.
-    is_vacating: AtomicBool,
+    /// The last policy, and the regular members under which it was chosen. `None` in a new term as leader.
+    pub policy: Mutex<Option<(SubstitutePolicy, Vec<ServerId>)>>,
     /// One channel per task, because a channel wakes its receivers in a random order.
     changes: Mutex<Vec<watch::Sender<()>>>,
 }
@@ -34,7 +33,7 @@ impl LedGroup {
             damage: Mutex::default(),
             new_damage: Notify::new(),
             inventory_changed: Notify::new(),
-            is_vacating: AtomicBool::new(false),
+            policy: Mutex::default(),
             changes: Mutex::default(),
         }
     }
@@ -53,11 +52,14 @@ impl LedGroup {
     /// excess, because it has usually lost its slot to a server that needs them.
     pub fn update_policy(&self, placement: &Placement, view: LeaderView<'_>) -> SubstitutePolicy {
         let iter_lists = || view.index.iter_holder_lists().map(|(_, list)| (&list.holders[..], list.stripe_count));
-        let is_vacating = (self.is_vacating.load(Ordering::Relaxed)
-            || placement.has_overloaded_substitute(self.id, iter_lists()))
+        let mut last = self.policy.lock();
+        let may_have_had_slot = |server| last.as_ref().is_none_or(|(_, members)| members.contains(&server));
+        let is_vacating = (matches!(*last, Some((SubstitutePolicy::Vacate, _)))
+            || placement.has_overloaded_substitute(self.id, iter_lists(), may_have_had_slot))
             && iter_lists().any(|(holders, _)| is_misplaced(placement, self.id, SubstitutePolicy::Vacate, holders));
-        self.is_vacating.store(is_vacating, Ordering::Relaxed);
-        if is_vacating { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep }
+        let policy = if is_vacating { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep };
+        *last = Some((policy, placement.get_layout(self.id).get_regular_members().to_vec()));
+        policy
     }
 
     /// Queues an unchecked claim that a fragment is missing or corrupt.

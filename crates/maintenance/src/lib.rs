@@ -11,6 +11,7 @@
 //! | `unreadable` | leader | which objects have stripes with too few fragments |
 //! | `rebuild`, `dispatch` | leader | the loops over a group's stripes, and the orders to other servers |
 //! | `downtime` | leader | how long rebuild waits for a server that is down |
+//! | `balance_deferral` | leader | how long the moves that only balance the pool wait for its clients |
 //! | `repair` | holder | executes an order: copies or decodes fragments of one stripe |
 //! | `rewrite` | leader | executes the index's rewrite plans |
 //! | `delete` | leader | pushes deletes of freed stripes to their holders |
@@ -24,6 +25,7 @@
 //! | `throttle` | both | bounds memory, and yields to clients |
 
 mod backoff;
+mod balance_deferral;
 mod context;
 mod damage;
 mod damage_reports;

@@ -1,5 +1,6 @@
 //! Decides what one stripe needs. Failure, return, drain, extension and damage all take this path.
 
+use epochstore_index::HolderList;
 use epochstore_placement::{FragmentState, Placement, SubstitutePolicy};
 use epochstore_protocol::{
     DATA_FRAGMENT_COUNT_MAX, FragmentMove, GroupId, PoolMap, Redundancy, ServerEntry, ServerId, StripeLocation,
@@ -64,6 +65,14 @@ pub(crate) fn is_misplaced(
 ) -> bool {
     let get_state = |index: usize| get_fragment_state(placement.get_map(), holders[index], &[]);
     placement.get_layout(group).has_misplaced_fragment(policy, holders, get_state)
+}
+
+/// Returns whether stripes on `holders` survive the loss of fewer fault domains than the members of their group allow.
+/// That has up to `domain_member_count` members in one.
+pub(crate) fn is_concentrated(placement: &Placement, domain_member_count: usize, list: &HolderList) -> bool {
+    let parity_count = usize::from(list.parity_count);
+    placement.count_tolerated_domain_failures(list.holders.iter().copied(), parity_count)
+        < parity_count / domain_member_count.max(1)
 }
 
 /// Plans the repair of a stripe of `group`. `damaged_holders` are known to have no intact copy of their fragment.

@@ -4,6 +4,9 @@
 //! verifies restarted holders and repairs damaged stripes. The other relocates the fragments that are misplaced. Progress
 //! is the group's log, so a change of the group's servers simply cancels both and starts them again. If both work on one
 //! stripe, the log refuses the later relocation.
+//!
+//! Relocation takes the stripes without redundancy first, then those that lack a fragment or a tolerance or are being
+//! drained, and last those that only unbalance the pool. These wait while their leader or destination is under load.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -25,11 +28,12 @@ use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::damage::{Obstacle, StripeKey};
 use crate::damage_reports::forward_reports;
-use crate::dispatch::{Dispatcher, ORDER_COUNT_MAX};
+use crate::dispatch::{DeferrablePass, Dispatcher, ORDER_COUNT_MAX};
 use crate::downtime::update_downtimes;
 use crate::led_group::{GroupServers, LedGroup};
 use crate::plan::{
-    RepairPlan, count_unreadable_fragments, has_failed_holder, is_misplaced, is_reachable, is_readable, plan_repair,
+    RepairPlan, count_unreadable_fragments, has_failed_holder, is_concentrated, is_misplaced, is_reachable,
+    is_readable, plan_repair,
 };
 use crate::rewrite::rewrite_stripe;
 use crate::throttle::WorkClass;
@@ -44,6 +48,8 @@ const BATCH_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 const BATCH_DELAY_MAX: Duration = Duration::from_millis(100);
 /// The least time between two searches for misplaced fragments among the stripes that have committed on substitutes.
 const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a deferred pass checks for the end of the load. Each check is a sample of that load.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Runs for the life of the process, and is idle while this server does not lead `group`.
@@ -61,7 +67,7 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
             if !reports.is_empty() {
                 context.runtime.spawn(forward_reports(context.clone(), group.id, reports));
             }
-            grace_deadline = None;
+            (grace_deadline, *group.policy.lock()) = (None, None);
         }
         match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
             Ok(Some(servers)) => {
@@ -72,6 +78,7 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
                     servers: &servers,
                     dispatcher,
                     policy: SubstitutePolicy::Keep,
+                    pass: None,
                 };
                 let damage_checked = Notify::new();
                 tokio::select! {
@@ -101,6 +108,7 @@ struct Rebuild<'a> {
     servers: &'a GroupServers,
     dispatcher: &'a Dispatcher<'a>,
     policy: SubstitutePolicy,
+    pass: Option<&'a DeferrablePass>,
 }
 
 /// A stripe whose new copies are stored, and the relocations that remain to be logged for it.
@@ -163,19 +171,30 @@ impl<'a> Rebuild<'a> {
                         || has_started && is_misplaced(&self.servers.placement, self.group.id, policy, holders))
                     && delays.iter().all(|(_, server)| !holders.contains(server))
             };
+            let (placement, map) = (&self.servers.placement, self.servers.placement.get_map());
+            let domain_member_count = placement.count_members_per_domain(self.group.id);
+            let is_urgent = |list: &HolderList| {
+                list.holders.iter().any(|&holder| !map.keeps_slots(holder))
+                    || is_concentrated(placement, domain_member_count, list)
+            };
             let outcome = (self.relocate_stripes(WorkClass::Critical, is_critical).await)
-                .and(self.relocate_stripes(WorkClass::Rebuild, is_due).await);
+                .and(self.relocate_stripes(WorkClass::Rebuild, |list| is_due(list) && is_urgent(list)).await);
+            let balancing = self.balance_stripes(|list| is_due(list) && !is_urgent(list)).await;
+            let deferral_deadline = balancing.clone().ok().flatten();
+            let outcome = outcome.and(balancing.map(drop));
             let next_delay = delays.into_iter().min();
             self.group.damage.lock().relocation_obstacle = outcome
                 .as_ref()
                 .err()
                 .map(|error| Obstacle::Failure(error.clone()))
-                .or(next_delay.map(|(deadline, server)| Obstacle::Delay { server, deadline }));
+                .or(next_delay.map(|(deadline, server)| Obstacle::Delay { server, deadline }))
+                .or(deferral_deadline.map(|deadline| Obstacle::ClientLoad { deadline }));
             if self.back_off_after_failure(outcome, &mut backoff).await.is_err() {
                 continue;
             }
             let has_delayed_stripe = !has_started && self.has_misplaced_stripe();
-            let deadlines = next_delay.map(|(deadline, _)| deadline).into_iter();
+            let idle_check_time = deferral_deadline.map(|_| Instant::now() + IDLE_CHECK_INTERVAL);
+            let deadlines = next_delay.map(|(deadline, _)| deadline).into_iter().chain(idle_check_time);
             if let Some(deadline) = deadlines.chain(has_delayed_stripe.then_some(start_time)).min() {
                 _ = timeout_at(deadline, damage_checked.notified()).await;
             } else {
@@ -196,11 +215,34 @@ impl<'a> Rebuild<'a> {
         }
     }
 
+    /// Moves the stripes that satisfy `is_selected`, which only unbalance the pool. If client load has deferred that, it
+    /// returns the latest end of the deferral.
+    async fn balance_stripes(self, is_selected: impl Fn(&HolderList) -> bool + Copy + Send) -> Result<Option<Instant>> {
+        if !self.has_holder_list(is_selected)? {
+            return Ok(None);
+        }
+        let (context, pass) = (self.context, DeferrablePass::default());
+        let stored_bytes = context.sum_stored_bytes();
+        let deadline = context.balance_deferral.lock().begin_pass(stored_bytes, Instant::now());
+        let deadline = deadline.filter(|_| !context.pressure.is_under_pressure());
+        if deadline.is_none() || !pass.defer_under_load(context) {
+            Rebuild { pass: deadline.map(|_| &pass), ..self }.relocate_stripes(WorkClass::Rebuild, is_selected).await?;
+        }
+        if pass.is_deferred() {
+            return Ok(deadline);
+        }
+        context.balance_deferral.lock().finish_pass(Instant::now());
+        Ok(None)
+    }
+
+    fn has_holder_list(self, is_selected: impl Fn(&HolderList) -> bool) -> Result<bool> {
+        self.context.read_group(self.group.id, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))
+    }
+
     fn has_misplaced_stripe(self) -> bool {
         let is_selected =
             |list: &HolderList| is_misplaced(&self.servers.placement, self.group.id, self.policy, &list.holders);
-        self.context.read_group(self.group.id, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))
-            == Ok(true)
+        self.has_holder_list(is_selected) == Ok(true)
     }
 
     /// Awaits `step`, which can take minutes, and meanwhile repairs the stripes that new reports show to be critical.
@@ -251,11 +293,10 @@ impl<'a> Rebuild<'a> {
         class: WorkClass,
         is_selected: impl Fn(&HolderList) -> bool + Copy + Send,
     ) -> Result<()> {
-        let group = self.group.id;
-        if !self.context.read_group(group, |view| view.index.iter_holder_lists().any(|(_, list)| is_selected(list)))? {
+        if !self.has_holder_list(is_selected)? {
             return Ok(());
         }
-        let pages = self.context.scan_stripes(group, is_selected);
+        let pages = self.context.scan_stripes(self.group.id, is_selected);
         let pages = pages.map_ok(|(scope, stripes)| stripes.into_iter().map(|stripe| (scope, stripe)).collect());
         let outcome = self.repair_stripes(class, pages).await;
         epochstore_stripe::release_buffers();
@@ -291,6 +332,7 @@ impl<'a> Rebuild<'a> {
         pages: impl Stream<Item = Result<Vec<(StripeScope, StripeLocation)>>> + Send,
     ) -> Result<()> {
         let stripes = pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
+        let stripes = stripes.take_while(|_| future::ready(!self.pass.is_some_and(DeferrablePass::is_deferred)));
         let repairs = stripes
             .map(|item: Result<_>| async move {
                 let (scope, stripe) = item?;
@@ -351,6 +393,7 @@ impl<'a> Rebuild<'a> {
         };
         match result {
             Err(_) if self.context.is_stripe_freed(scope, stripe.id) => Ok(None),
+            Ok(()) if relocations.is_empty() && self.pass.is_some_and(DeferrablePass::is_deferred) => Ok(None),
             result => Ok(Some(StoredRepair { stripe: key, relocations, error: result.err() })),
         }
     }
@@ -364,7 +407,8 @@ impl<'a> Rebuild<'a> {
         moves: Vec<FragmentMove>,
         relocations: &mut Vec<Relocation>,
     ) -> Result<()> {
-        let send_order = |moves| self.dispatcher.move_fragments(scope, stripe, source_indexes.clone(), moves);
+        let send_order =
+            |moves| self.dispatcher.move_fragments(scope, stripe, source_indexes.clone(), moves, self.pass);
         let results = match send_order(moves.clone()).await {
             Err(Error::NoSpace(_)) if moves.len() > 1 => {
                 future::join_all(moves.into_iter().map(|item| send_order(vec![item]))).await

@@ -55,15 +55,13 @@ impl RebuildShare {
         now < self.contention_end
     }
 
-    /// Returns whether an operation that transfers `byte_count` bytes may start now, and if so charges it. A waiting
-    /// operation calls this repeatedly.
-    pub fn try_admit(
+    /// Takes a sample if one is due, which [`Self::has_contention`] then reflects.
+    pub fn update_sample(
         &mut self,
         now: Duration,
         client_bytes: u64,
-        byte_count: u64,
         list_resources: impl FnOnce() -> Vec<TransferCounters>,
-    ) -> bool {
+    ) {
         if self.sample.as_ref().is_none_or(|sample| sample.time + SAMPLE_INTERVAL <= now) {
             let sample = LoadSample { time: now, client_bytes, resources: list_resources() };
             match self.sample.take().filter(|earlier| now < earlier.time + IDLE_TIMEOUT) {
@@ -80,6 +78,18 @@ impl RebuildShare {
             }
             self.sample = Some(sample);
         }
+    }
+
+    /// Returns whether an operation that transfers `byte_count` bytes may start now, and if so charges it. A waiting
+    /// operation calls this repeatedly.
+    pub fn try_admit(
+        &mut self,
+        now: Duration,
+        client_bytes: u64,
+        byte_count: u64,
+        list_resources: impl FnOnce() -> Vec<TransferCounters>,
+    ) -> bool {
+        self.update_sample(now, client_bytes, list_resources);
         let required_client_bytes = self.spent_client_bytes + byte_count * CLIENT_BYTES_PER_REBUILD_BYTE;
         let is_free = !self.has_contention(now) || now >= self.progress_time + STARVATION_TIMEOUT;
         let is_admitted = is_free || client_bytes >= required_client_bytes;

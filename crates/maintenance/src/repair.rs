@@ -86,6 +86,9 @@ pub(crate) async fn execute_order(context: &Context, scope: StripeScope, order: 
     let (shape, is_copy) = (order.stripe.shape, order.is_copy());
     let fragment_count = order.moves.len() + if is_copy { 0 } else { usize::from(shape.data_count) };
     let class = if order.is_critical() { WorkClass::Critical } else { WorkClass::Rebuild };
+    if order.requires_idle_server && !context.throttle.is_server_idle() {
+        return Ok(RepairReply::NotIdle);
+    }
     // A queue of one window lasts until the next order arrives. Beyond that, another source would start sooner.
     if !is_copy && context.fetch_backlog.get_weight(order.is_critical()) >= context.fetch_window.get_size() {
         return Ok(RepairReply::Busy);

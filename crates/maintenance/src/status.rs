@@ -15,7 +15,9 @@ use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{count_unreadable_fragments, has_failed_holder, is_misplaced, is_reachable, is_readable};
+use crate::plan::{
+    count_unreadable_fragments, has_failed_holder, is_concentrated, is_misplaced, is_reachable, is_readable,
+};
 
 /// The time over which the rebuild rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -97,7 +99,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     status.rebuild_obstacle = damage.describe_obstacle();
     drop(damage);
 
-    let domain_member_count = placement.count_members_per_domain(group).max(1);
+    let domain_member_count = placement.count_members_per_domain(group);
     let damaged_deferred_count = count_damaged_stripes(context, &led_group, &placement, &mut status)?;
     context
         .read_group(group, |view| {
@@ -105,7 +107,9 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             status.unverified_holder_count += u32::from(view.has_witness);
             status.last_lost_container = view.last_lost_container;
             let policy = led_group.update_policy(&placement, view);
-            for (container, &HolderList { ref holders, parity_count, stripe_count }) in view.index.iter_holder_lists() {
+            for (container, list @ &HolderList { ref holders, parity_count, stripe_count }) in
+                view.index.iter_holder_lists()
+            {
                 status.holders.extend(holders.iter());
                 if layout.members.len() <= parity_count.into() {
                     status.rebuild_obstacle = Some(format!("{parity_count} parities need more servers than are up"));
@@ -116,9 +120,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
                 }
                 if is_misplaced(&placement, group, policy, holders) {
                     status.misplaced_stripe_count += stripe_count;
-                    let domain_count =
-                        placement.count_tolerated_domain_failures(holders.iter().copied(), parity_count.into());
-                    if domain_count < usize::from(parity_count) / domain_member_count {
+                    if is_concentrated(&placement, domain_member_count, list) {
                         status.concentrated_stripe_count += stripe_count;
                     }
                 }

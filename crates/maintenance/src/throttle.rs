@@ -187,14 +187,30 @@ impl Throttle {
         backlog_end > self.origin.elapsed() + CLIENT_ACTIVITY_WINDOW
     }
 
+    /// Returns whether the clients' load is light, and they wait for no link or device. The first call after a pause can
+    /// only take a sample, and returns false while any client is active.
+    pub fn is_server_idle(&self) -> bool {
+        let (now, client_bytes) = (self.origin.elapsed(), self.client_bytes.load(Ordering::Relaxed));
+        let activity_end = Duration::from_millis(self.client_activity_end.load(Ordering::Relaxed));
+        if activity_end.is_zero() || now >= activity_end + HEAVY_LOAD_HOLD_TIME {
+            return true;
+        }
+        let mut share = self.rebuild_share.lock();
+        share.update_sample(now, client_bytes, || self.list_resource_counters());
+        !share.has_contention(now) && !self.is_client_load_heavy()
+    }
+
+    fn list_resource_counters(&self) -> Vec<TransferCounters> {
+        self.list_resources.get().map(|list_resources| list_resources()).unwrap_or_default()
+    }
+
     /// Under contention, stripes without redundancy get the whole share.
     fn try_charge_rebuild(&self, class: WorkClass, byte_count: usize) -> bool {
         let is_preempted = class != WorkClass::Critical && self.state.lock().critical_count > 0;
-        let list_resources = || self.list_resources.get().map(|list_resources| list_resources()).unwrap_or_default();
         let mut share = self.rebuild_share.lock();
         let (now, client_bytes) = (self.origin.elapsed(), self.client_bytes.load(Ordering::Relaxed));
         !(is_preempted && share.has_contention(now))
-            && share.try_admit(now, client_bytes, byte_count as u64, list_resources)
+            && share.try_admit(now, client_bytes, byte_count as u64, || self.list_resource_counters())
     }
 
     fn may_start(&self, class: WorkClass) -> bool {
@@ -298,6 +314,27 @@ mod tests {
             [WorkClass::Aggregation, WorkClass::Rebuild].map(|class| run_operation(&throttle, class, 1, origin));
         let admitted = join_all(operations).await;
         assert!(admitted[0] >= OPERATION_DURATION && admitted[1].is_zero(), "{admitted:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_is_idle_unless_the_load_is_heavy_or_clients_wait() {
+        for (request_bytes, has_backlog, is_idle) in
+            [(1 << 10, false, true), (1 << 10, true, false), (2 << 20, false, false)]
+        {
+            let (throttle, origin) = (Throttle::new(1), Instant::now());
+            let list_resources = move || {
+                vec![TransferCounters { backlog_duration: origin.elapsed() * has_backlog.into(), ..Default::default() }]
+            };
+            throttle.list_resources.get_or_init(|| Box::new(list_resources));
+            assert!(throttle.is_server_idle());
+            for index in 0..30 {
+                throttle.record_client_request(request_bytes);
+                sleep(Duration::from_millis(100)).await;
+                assert!(throttle.is_server_idle() == is_idle || index < 5, "request_bytes={request_bytes}");
+            }
+            sleep(CLIENT_ACTIVITY_WINDOW + HEAVY_LOAD_HOLD_TIME).await;
+            assert!(throttle.is_server_idle());
+        }
     }
 
     #[tokio::test(start_paused = true)]

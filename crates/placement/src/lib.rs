@@ -45,6 +45,8 @@ const GROUP_COUNT_MIN: usize = 64;
 const SPREAD_TAG: u8 = 0b1010_0000;
 /// An array uses at least this many groups, so that in a tiny pool every target of a server has some.
 const SPREAD_MIN: usize = 16;
+/// In a group with fewer than twice this many stripes, writers put half of them on one substitute by chance.
+const OVERLOAD_FRAGMENT_COUNT_MIN: u64 = 32;
 
 /// Returns the group count of a new pool: a multiple of `server_count`, which makes the balance exact, and otherwise
 /// small, because a snapshot logs an entry in every group.
@@ -160,11 +162,13 @@ impl Placement {
     }
 
     /// Returns whether a substitute of `group` holds over half as many fragments as a regular member would, or less if it
-    /// has a lower weight. A server that has lost its slot holds all. `holder_lists` are the group's, with their stripe counts.
+    /// has a lower weight. A server that has lost its slot holds all. Unless it `may_have_had_slot`, a few fragments are
+    /// no overload. `holder_lists` are the group's, with their stripe counts.
     pub fn has_overloaded_substitute<'a>(
         &self,
         group: GroupId,
         holder_lists: impl IntoIterator<Item = (&'a [ServerId], u64)>,
+        may_have_had_slot: impl Fn(ServerId) -> bool,
     ) -> bool {
         let layout = self.get_layout(group);
         if layout.get_substitutes().is_empty() {
@@ -180,7 +184,9 @@ impl Placement {
         let mean_weight = members.iter().copied().map(get_weight).sum::<f64>() / members.len() as f64;
         let fragment_count_max = fragment_counts.iter().sum::<u64>() as f64 / members.len() as f64 / 2.0;
         layout.get_substitutes().iter().any(|&server| {
-            fragment_counts[server.0 as usize] as f64 > fragment_count_max * (get_weight(server) / mean_weight).min(1.0)
+            let fragment_count = fragment_counts[server.0 as usize];
+            fragment_count as f64 > fragment_count_max * (get_weight(server) / mean_weight).min(1.0)
+                && (fragment_count >= OVERLOAD_FRAGMENT_COUNT_MIN || may_have_had_slot(server))
         })
     }
 

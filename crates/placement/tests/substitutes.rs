@@ -27,7 +27,7 @@ fn write_stripes(layout: &GroupLayout, is_slow: impl Fn(ServerId) -> bool) -> Ve
 }
 
 fn is_overloaded(placement: &Placement, group: GroupId, stripes: &[Vec<ServerId>]) -> bool {
-    placement.has_overloaded_substitute(group, stripes.iter().map(|holders| (&holders[..], 1)))
+    placement.has_overloaded_substitute(group, stripes.iter().map(|holders| (&holders[..], 1)), |_| true)
 }
 
 #[test]
@@ -97,5 +97,9 @@ fn a_spare_and_a_light_substitute_are_overloaded() {
     map.set_weight(&layout.get_substitutes()[..1], "0.1".parse().unwrap()).unwrap();
     assert!(is_overloaded(&Placement::new(Arc::new(map.clone())), group, &moved_stripes));
     map.servers[member.0 as usize].state = ServerState::Down;
-    assert!(is_overloaded(&healthy, group, &write_stripes(&compute_layouts(&map)[0], |_| false)));
+    let spare_stripes = write_stripes(&compute_layouts(&map)[0], |_| false);
+    for (stripe_count, may_have_had_slot, expected) in [(1, true, true), (31, false, false), (32, false, true)] {
+        let holder_lists = [(&spare_stripes[0][..], stripe_count)];
+        assert_eq!(healthy.has_overloaded_substitute(group, holder_lists, |_| may_have_had_slot), expected);
+    }
 }

@@ -25,6 +25,8 @@ pub struct RepairOrder {
     pub moves: Vec<FragmentMove>,
     /// The group's expiry fence, which is the lowest generation for the new copies.
     pub expiry_fence: Generation,
+    /// Whether the order only balances the pool, so that a server under client load refuses it.
+    pub requires_idle_server: bool,
 }
 
 impl RepairOrder {
@@ -79,6 +81,8 @@ pub enum RepairReply {
     },
     /// The server has enough decoding queued to fill its link, and has done nothing. Another source may be idle.
     Busy,
+    /// The order requires an idle server, and this one is under client load. It has done nothing.
+    NotIdle,
 }
 
 #[cfg(test)]
@@ -91,6 +95,7 @@ mod tests {
         let id = StripeId { generation: Generation(1), client: 2, sequence: 3 };
         let shape = StripeShape { payload_bytes: 1000, data_count: 2, parity_count: 2 };
         let valid_order = RepairOrder {
+            requires_idle_server: false,
             stripe: StripeLocation { id, shape, holders: (0..4).map(ServerId).collect() },
             source_indexes: vec![0, 1, 3],
             moves: vec![FragmentMove { index: 2, destination: ServerId(9) }],

@@ -154,6 +154,7 @@ async fn repair_order_aborts_when_a_source_or_its_destination_is_marked_down() {
         let leader = TestLeader::new();
         let (context, holders) = (&leader.context, &leader.stripe.holders);
         let order = RepairOrder {
+            requires_idle_server: false,
             stripe: leader.stripe.clone(),
             source_indexes: (0..5).collect(),
             moves: vec![FragmentMove { index: 5, destination: holders[5] }],

@@ -155,6 +155,7 @@ pub(super) async fn handle_fragment_request(
             let reply = receiver.await.map_err(|_| build_reset_error())?.expect("a leader's order is valid");
             match reply {
                 RepairReply::Busy => world.count_event("repair order refused by a busy server"),
+                RepairReply::NotIdle => world.count_event("balancing order refused under client load"),
                 RepairReply::Deferred => world.count_event("repair order deferred"),
                 RepairReply::Executed { receipts: Ok(_), .. } if !is_copy && !is_leader => {
                     world.count_event("fragment decoded by another server than the leader");
