@@ -19,7 +19,7 @@ count a stripe as misplaced if it moves a stored fragment.
 | Allow one substitute per recovered member that the stripe lacks | Rejected on paper. A narrow stripe lacks most members, so it could stay anywhere. |
 | A substitute keeps a fragment within the limit, and only while no member that was never avoided has room for it | Chosen. It is the writers' own choice with every recovered member avoided, so it holds at every width, and a recovery moves nothing. |
 
-The members for which substitutes may stand are one list in the layout, so a layout may put more members on it without a change of the rule. `concentrated_stripe_count` separates the stripes
+Since every group has [standing substitutes](standing-substitutes.md), the second condition applies only to a group with an overloaded one. `concentrated_stripe_count` separates the stripes
 that lack a tolerance from those that only unbalance the pool. Only the former impair the health, and only the latter may ever be deferred.
 
 After a window on every rack, all servers are `Recovered`, and a server that loses its slot to a weight would be a valid substitute. A table change that takes a slot from an assigned
@@ -27,7 +27,7 @@ server therefore makes all recovered servers `Up` in the same map version. Doing
 as a substitute in the other rows.
 
 A commit is checked only against the members, so a writer with an older map can commit a misplaced stripe after rebuild's scan. A group with substitutes therefore examines its holder lists again
-2 s after a change of its log. An idle group has no timer.
+2 s after a commit of stripes. An idle group has no timer.
 
 ## Remembering the tolerance
 

@@ -44,6 +44,8 @@ pub(crate) struct RebuildShare {
     sample: Option<LoadSample>,
     /// Until then, operations need credit.
     contention_end: Duration,
+    /// Whether that time follows from a missing sample instead of a measurement.
+    is_contention_assumed: bool,
     /// The clients' total up to which the credit is spent.
     spent_client_bytes: u64,
     /// When the last operation started, or the first one began to wait.
@@ -53,6 +55,10 @@ pub(crate) struct RebuildShare {
 impl RebuildShare {
     pub fn has_contention(&self, now: Duration) -> bool {
         now < self.contention_end
+    }
+
+    pub fn has_measured_contention(&self, now: Duration) -> bool {
+        self.has_contention(now) && !self.is_contention_assumed
     }
 
     /// Takes a sample if one is due, which [`Self::has_contention`] then reflects.
@@ -66,12 +72,13 @@ impl RebuildShare {
             let sample = LoadSample { time: now, client_bytes, resources: list_resources() };
             match self.sample.take().filter(|earlier| now < earlier.time + IDLE_TIMEOUT) {
                 Some(earlier) if sample.has_contention_since(&earlier) => {
-                    self.contention_end = now + CONTENTION_HOLD_TIME
+                    (self.contention_end, self.is_contention_assumed) = (now + CONTENTION_HOLD_TIME, false)
                 }
                 Some(_) => {}
                 None if sample.resources.is_empty() => {}
                 // Contention is assumed until the second sample.
                 None => {
+                    self.is_contention_assumed = true;
                     (self.contention_end, self.spent_client_bytes, self.progress_time) =
                         (now + SAMPLE_INTERVAL, client_bytes, now)
                 }

@@ -53,7 +53,7 @@ pub(crate) async fn run_aggregation(context: Arc<Context>, group: Arc<LedGroup>)
 fn is_postponed(context: &Context, group: GroupId, detector: &mut BurstDetector) -> bool {
     let Ok(write_count) = context.read_group(group, |view| view.index.get_write_count()) else { return false };
     let memory = context.hosts.get_memory_budget();
-    detector.detect_burst(Instant::now(), write_count)
+    detector.detect_burst(Instant::now(), write_count, context.throttle.is_under_load())
         && !context.pressure.is_under_pressure()
         && memory.get_used_bytes() < memory.get_limit_bytes() / BURST_MEMORY_DIVISOR
 }

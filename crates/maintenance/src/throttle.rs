@@ -187,17 +187,25 @@ impl Throttle {
         backlog_end > self.origin.elapsed() + CLIENT_ACTIVITY_WINDOW
     }
 
-    /// Returns whether the clients' load is light, and they wait for no link or device. The first call after a pause can
-    /// only take a sample, and returns false while any client is active.
+    /// Returns whether the clients' load is heavy, or samples show that they wait for the link or a device.
+    pub fn is_under_load(&self) -> bool {
+        self.check_client_load(RebuildShare::has_measured_contention)
+    }
+
+    /// The opposite of [`Self::is_under_load`], but also false while clients are active and a second sample is missing.
     pub fn is_server_idle(&self) -> bool {
+        !self.check_client_load(RebuildShare::has_contention)
+    }
+
+    fn check_client_load(&self, has_contention: fn(&RebuildShare, Duration) -> bool) -> bool {
         let (now, client_bytes) = (self.origin.elapsed(), self.client_bytes.load(Ordering::Relaxed));
         let activity_end = Duration::from_millis(self.client_activity_end.load(Ordering::Relaxed));
         if activity_end.is_zero() || now >= activity_end + HEAVY_LOAD_HOLD_TIME {
-            return true;
+            return false;
         }
         let mut share = self.rebuild_share.lock();
         share.update_sample(now, client_bytes, || self.list_resource_counters());
-        !share.has_contention(now) && !self.is_client_load_heavy()
+        has_contention(&share, now) || self.is_client_load_heavy()
     }
 
     fn list_resource_counters(&self) -> Vec<TransferCounters> {

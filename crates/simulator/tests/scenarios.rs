@@ -158,7 +158,13 @@ fn seeds_with_device_faults_on_running_servers_pass() {
 fn seeds_with_changes_of_the_placement_table_pass() {
     let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
     let counters: Counters = TABLE_SEEDS.take(TABLE_SEED_COUNT).flat_map(|seed| run(seed).counters).collect();
-    for event in ["member replaced", "index replica replaced", "leader replaced"] {
+    for event in [
+        "member replaced",
+        "index replica replaced",
+        "leader replaced",
+        "sweep of a vacated substitute",
+        "move refused under client load",
+    ] {
         assert!(counters.contains_key(format!("table: {event}").as_str()), "no seed reached {event:?}");
     }
 }

@@ -143,6 +143,8 @@ struct Parameters {
     pub has_live_device_faults: bool,
     pub has_three_parities: bool,
     pub has_table_changes: bool,
+    /// Whether each store of a client makes its holder count as loaded.
+    pub has_heavy_stores: bool,
     pub has_maintenance_windows: bool,
     pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
@@ -215,6 +217,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         has_live_device_faults: LIVE_DEVICE_FAULT_SEEDS.contains(&seed) || parity_count == 3 && seed % 4 >= 2,
         has_three_parities: parity_count == 3,
         has_table_changes,
+        has_heavy_stores: TABLE_SEEDS.contains(&seed) && seed % 2 == 1,
         has_maintenance_windows,
         has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),

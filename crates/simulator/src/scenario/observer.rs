@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Commit, CommitId, Epoch, Error, FragmentId, FragmentRequest, GroupReply, GroupRequest, MapVersion, Mutation, ObjectId, Request,
-    Result, ServerId, StripeId, StripeScope, StripeShape, compute_crc32c, encode,
+    Commit, CommitId, Epoch, Error, FragmentId, FragmentRequest, GroupReply, GroupRequest, MapVersion, Mutation,
+    ObjectId, Request, Result, ServerId, StripeId, StripeScope, StripeShape, compute_crc32c, encode,
 };
 use epochstore_stripe::verify_fragment;
 use epochstore_transport::Reply;

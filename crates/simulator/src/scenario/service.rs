@@ -155,7 +155,7 @@ pub(super) async fn handle_fragment_request(
             let reply = receiver.await.map_err(|_| build_reset_error())?.expect("a leader's order is valid");
             match reply {
                 RepairReply::Busy => world.count_event("repair order refused by a busy server"),
-                RepairReply::NotIdle => world.count_event("balancing order refused under client load"),
+                RepairReply::NotIdle => world.count_event("table: move refused under client load"),
                 RepairReply::Deferred => world.count_event("repair order deferred"),
                 RepairReply::Executed { receipts: Ok(_), .. } if !is_copy && !is_leader => {
                     world.count_event("fragment decoded by another server than the leader");
@@ -166,6 +166,7 @@ pub(super) async fn handle_fragment_request(
         }
         FragmentRequest::RecordDamage(_) => Response::Done,
         FragmentRequest::ScheduleSweep => {
+            world.count_event("table: sweep of a vacated substitute");
             world.call_maintenance(holder, |maintenance| maintenance.handle_sweep_request(scope));
             Response::Done
         }
@@ -193,7 +194,8 @@ async fn store_copy(
     verify_fragment(copy.fragment, &bytes).expect("no fault damages a fragment");
     world.call_maintenance(holder, |maintenance| maintenance.handle_store(scope, copy));
     if is_client {
-        world.call_maintenance(holder, |maintenance| maintenance.handle_client_io(bytes.len()));
+        let byte_count = if world.parameters.has_heavy_stores { 16 << 20 } else { bytes.len() };
+        world.call_maintenance(holder, |maintenance| maintenance.handle_client_io(byte_count));
     }
     let refusing_level = if is_client { UsageLevel::Exhausted } else { UsageLevel::ReserveExhausted };
     if world.get_store(holder).get_level(Resource::FragmentSpace) >= refusing_level {
