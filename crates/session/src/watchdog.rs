@@ -44,7 +44,7 @@ pub(crate) const LAG_TIMEOUT: Duration = Duration::from_millis(150);
 /// read requires it, or if the session may no longer fetch maps.
 pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
-const SILENT_SERVER_COUNT_MAX: usize = 3;
+pub(crate) const SILENT_SERVER_COUNT_MAX: usize = 3;
 
 /// In ascending order.
 pub(crate) type LaggingServers = Arc<[ServerId]>;

@@ -13,7 +13,6 @@ mod lateness;
 mod outages;
 mod probe_set;
 mod reports;
-mod timer;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -24,6 +23,7 @@ use epochstore_membership::{
     draw_probe_interval,
 };
 use epochstore_protocol::{Incarnation, MapVersion, PoolMap, Result, ServerId, ServerInstance};
+use epochstore_transport::KernelTimer;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -40,7 +40,6 @@ pub(crate) use large_packets::{PaddedPing, answer_padded_ping, is_dropping_large
 pub(crate) use lateness::{monitor_lateness, record_round_acknowledgment};
 pub(crate) use outages::{handle_outage_message, monitor_outages};
 pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_report};
-use timer::KernelTimer;
 
 use crate::datagram::{Body, Probe, send_to_all};
 use crate::format::has_pool_state;
@@ -127,7 +126,7 @@ impl Detector {
 pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
     let start_time = Instant::now();
     let stored_version = node.view.get_versions().map;
-    let timer = KernelTimer::new()?;
+    let mut timer = KernelTimer::create_timer();
     for tick in 0_u64.. {
         let (map, instance) = (node.view.get_map(), node.view.get_instance());
         let hint_time = *node.detector.leader_hint_time.lock();
@@ -167,8 +166,8 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
             }
         }));
         let interval = draw_probe_interval(&mut rand::rng());
-        let interval = node.detector.delays.measure_sleep(interval, timer.sleep(interval));
-        tokio::join!(interval, investigate_late_probes).0?;
+        let interval = node.detector.delays.measure_sleep(interval, timer.sleep_until(Instant::now() + interval));
+        tokio::join!(interval, investigate_late_probes);
 
         if probes.iter().any(|(_, _, probe)| probe.get_acknowledgment_count() == 0) {
             node.speed.extend_activity();

@@ -9,4 +9,5 @@ mod mock_pool;
 mod reads;
 mod substitutes;
 mod timeouts;
+mod waiting;
 mod writes;

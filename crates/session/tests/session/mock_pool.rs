@@ -58,6 +58,10 @@ pub struct PoolState {
     /// This server answers everything but fetches, as with a long queue or a hung disk.
     pub fetch_holding_server: Option<ServerId>,
     pub map_request_count: usize,
+    /// The server and the timeout of each `WaitForMap`, in the order of arrival.
+    pub map_polls: Vec<(ServerId, Duration)>,
+    /// Whether no `GetMap` is answered.
+    pub are_map_fetches_held: bool,
     /// This server stops reading the connection on which its next group request arrives.
     pub stalled_connection_server: Option<ServerId>,
     /// The total size of the replies to gathers.
@@ -117,7 +121,7 @@ impl PoolState {
             Request::Group { .. } | Request::Pool(_) | Request::PoolUpdate(..) if minority.is_some() => {
                 return self.held_responders.push(responder);
             }
-            Request::GetMap { minimum_version, .. } if minimum_version > map.version => {
+            Request::GetMap { minimum_version, .. } if minimum_version > map.version || self.are_map_fetches_held => {
                 return self.held_responders.push(responder);
             }
             Request::Fragment { map_version, .. } | Request::Group { map_version, .. } if map_version < map.version => {
@@ -316,10 +320,13 @@ impl Service for MockServer {
         }
         if let Request::WaitForMap { known_version, timeout } = request {
             let (server, state, start_time) = (self.server, self.state.clone(), tokio::time::Instant::now());
+            let mut is_paused = self.is_paused.clone();
+            state.lock().map_polls.push((server, timeout));
             tokio::spawn(async move {
                 while state.lock().placement.get_map().version <= known_version && start_time.elapsed() < timeout {
                     tokio::time::sleep(Duration::from_millis(2)).await;
                 }
+                let _ = is_paused.wait_for(|is_paused| !is_paused).await;
                 state.lock().handle_request(server, request, &[], responder);
             });
             return;
@@ -398,6 +405,8 @@ impl MockPool {
             disconnecting_servers: BTreeSet::new(),
             fetch_holding_server: None,
             map_request_count: 0,
+            map_polls: Vec::new(),
+            are_map_fetches_held: false,
             stalled_connection_server: None,
             gathered_bytes: 0,
             gather_batch_count: 0,
