@@ -5,6 +5,7 @@
 
 mod commit;
 mod deadlines;
+mod domain_spread;
 mod fragment_calls;
 mod grants;
 mod pack;

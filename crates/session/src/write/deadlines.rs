@@ -1,7 +1,7 @@
 //! Decides when a fragment is overdue, from the receipts of the rest of its stripe. No I/O.
 //!
 //! A further announcement is useful only once a typical server has drained its queue, which the grants predict. Until then
-//! it would wait behind all others. So a saturated pool of equal servers gets few. See `journal/standing-substitutes.md`.
+//! it would wait behind all others. So a saturated pool of equal servers gets few. See `journal/moving-fragments.md`.
 
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ const QUEUE_DIVISOR: usize = 3;
 /// A second payload costs bytes, so it waits for this long and for [`TRANSFER_FACTOR`] typical transfers.
 const RECEIPT_TIMEOUT_MIN: Duration = Duration::from_millis(800);
 const TRANSFER_FACTOR: u32 = 4;
+/// A shorter transfer is never slow, whatever the others take.
+const SLOW_TRANSFER_DURATION_MIN: Duration = Duration::from_millis(50);
 /// A predicted end of the queues extends a stripe's wait by at most this factor, because the rates can rise.
 const PREDICTION_FACTOR_MAX: u32 = 3;
 
@@ -58,7 +60,7 @@ impl Deadlines {
             return Some(Self { start_time, median_time, queue_end_time, grant_timeout, receipt_timeout });
         };
         let median_time = select_value(samples, last_index.min(required_count - 1), |times| times.reply_time);
-        let transfer_duration = select_value(samples, samples.len() / 2, |times| times.reply_time - times.send_time);
+        let transfer_duration = select_value(samples, samples.len() / 2, get_transfer_duration);
         Some(Self {
             start_time,
             median_time,
@@ -77,6 +79,21 @@ impl Deadlines {
         let grant_deadline = idle_time + self.grant_timeout * factor;
         progress.send_time.map_or(grant_deadline, |time| grant_deadline.max(time + self.receipt_timeout * factor))
     }
+}
+
+/// Returns the indexes of the `samples` of one stripe that took far longer than most from their payload to their receipt.
+/// This finds the queue of a server whose senders need no grants.
+pub(super) fn list_slow_transfers(samples: &[PayloadTimes]) -> Vec<usize> {
+    if samples.iter().all(|times| get_transfer_duration(times) <= SLOW_TRANSFER_DURATION_MIN) {
+        return Vec::new();
+    }
+    let typical_duration = select_value(samples, samples.len() / 2, get_transfer_duration);
+    let duration_max = SLOW_TRANSFER_DURATION_MIN + typical_duration * TRANSFER_FACTOR;
+    (0..samples.len()).filter(|&index| get_transfer_duration(&samples[index]) > duration_max).collect()
+}
+
+fn get_transfer_duration(times: &PayloadTimes) -> Duration {
+    times.reply_time - times.send_time
 }
 
 /// Returns the value that has `index` in ascending order.

@@ -10,13 +10,16 @@ use std::task::{Context, Poll};
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    CopyId, Error, FragmentId, FragmentRequest, MapVersion, Request, Response, Result, ServerId, StripeScope,
+    CopyId, Error, FragmentId, FragmentRequest, MEMBER_COUNT_MAX, MapVersion, Request, Response, Result, ServerId,
+    StripeScope,
 };
 use epochstore_stripe::EncodedFragment;
 use epochstore_transport::{PayloadOffer, PayloadTimes, Reply};
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::deadlines::{Deadlines, FragmentProgress};
+use super::deadlines::{Deadlines, FragmentProgress, list_slow_transfers};
+use super::domain_spread::DomainSpread;
 use super::receipts::ReceiptTable;
 use super::store::Permits;
 use crate::Session;
@@ -37,8 +40,9 @@ pub(super) struct FragmentCalls<'a> {
     /// The map under which any choice of one call per fragment gives well-placed holders.
     map_version: MapVersion,
     start_time: Instant,
-    /// One for each receipt.
+    /// One for each receipt, and its server.
     samples: Vec<PayloadTimes>,
+    sample_servers: SmallVec<[ServerId; MEMBER_COUNT_MAX]>,
     /// The servers that have refused a fragment as substitutes, or may have a copy of one that is garbage.
     excluded_servers: Vec<ServerId>,
     /// How many payloads were offered again after they had been sent.
@@ -77,6 +81,7 @@ impl<'a> FragmentCalls<'a> {
             map_version: MapVersion(0),
             start_time: Instant::now(),
             samples: Vec::new(),
+            sample_servers: SmallVec::new(),
             excluded_servers: Vec::new(),
             duplicate_count: 0,
             is_watched: false,
@@ -127,13 +132,15 @@ impl<'a> FragmentCalls<'a> {
     fn cancel_misplaced_calls(&mut self, placement: &Placement, receipts: &ReceiptTable) {
         let layout = placement.get_layout(self.scope.group);
         for call in std::mem::take(&mut self.calls) {
-            let server = call.get_server();
-            let is_valid = call.call.instance == receipts.get_holder(call.index)
+            let (server, holder) = (call.get_server(), receipts.get_holder(call.index));
+            let has_room = |others: &[ServerId]| {
+                layout.iter_candidates(receipts.id, others).any(|candidate| candidate == server)
+                    && self.compute_spread(placement, receipts).is_move_allowed(holder.server, server, others)
+            };
+            let is_valid = call.call.instance == holder
                 || placement.get_map().get_instance(server) == Some(call.call.instance)
                     && !layout.is_avoided(server)
-                    && layout
-                        .iter_candidates(receipts.id, &self.list_other_servers(receipts, call.index))
-                        .any(|candidate| candidate == server);
+                    && has_room(&self.list_other_servers(receipts, call.index));
             if is_valid {
                 self.calls.push(call);
             }
@@ -149,6 +156,11 @@ impl<'a> FragmentCalls<'a> {
             .collect()
     }
 
+    fn compute_spread<'p>(&self, placement: &'p Placement, receipts: &ReceiptTable) -> DomainSpread<'p> {
+        let holders = Vec::from_iter((0..self.fragments.len() as u8).map(|index| receipts.get_holder(index).server));
+        DomainSpread::new(placement, &holders, receipts.shape.parity_count.into())
+    }
+
     fn has_call(&self, server: ServerId) -> bool {
         self.calls.iter().any(|call| call.get_server() == server)
     }
@@ -160,11 +172,16 @@ impl<'a> FragmentCalls<'a> {
         index: u8,
         avoided: &[ServerId],
     ) -> Option<ServerId> {
-        let mut servers = self.list_other_servers(receipts, index);
-        servers.push(receipts.get_holder(index).server);
-        let is_excluded =
-            |server| avoided.contains(&server) || self.excluded_servers.contains(&server) || self.has_call(server);
-        placement.get_layout(self.scope.group).choose_alternative(receipts.id, &servers, servers.len() - 1, is_excluded)
+        let (others, holder) = (self.list_other_servers(receipts, index), receipts.get_holder(index).server);
+        let spread = self.compute_spread(placement, receipts);
+        let is_excluded = |server| {
+            avoided.contains(&server)
+                || self.excluded_servers.contains(&server)
+                || self.has_call(server)
+                || !spread.is_move_allowed(holder, server, &others)
+        };
+        let servers = [&others[..], &[holder]].concat();
+        placement.get_layout(self.scope.group).choose_alternative(receipts.id, &servers, others.len(), is_excluded)
     }
 
     fn start_call(
@@ -371,7 +388,16 @@ impl<'a> FragmentCalls<'a> {
         slow_holders.record_receipt(winner.get_server(), winner.request_time);
         receipts.replace_holder(winner.index, winner.call.instance);
         self.has_new_receipt |= receipts.record_receipt(winner.index, winner.call.instance);
-        self.samples.extend(winner.offer.get_times());
+        if let Some(times) = winner.offer.get_times() {
+            self.samples.push(times);
+            self.sample_servers.push(winner.get_server());
+        }
+        if receipts.is_complete() {
+            for index in list_slow_transfers(&self.samples) {
+                let PayloadTimes { send_time, reply_time, .. } = self.samples[index];
+                slow_holders.record_delay(self.sample_servers[index], send_time, reply_time);
+            }
+        }
         for loser in self.calls.extract_if(.., |call| call.index == winner.index) {
             if loser.request_time < winner.request_time {
                 slow_holders.record_delay(loser.get_server(), loser.request_time, Instant::now());

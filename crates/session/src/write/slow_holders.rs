@@ -1,4 +1,4 @@
-//! Remembers the servers that substitutes have overtaken, so that a session's next stripes begin without them. No I/O.
+//! Remembers the servers that were far slower than the rest of a stripe, so that the next stripes begin without them. No I/O.
 //!
 //! An entry expires after a multiple of the wait that it saw. A slow server so gets fragments again whenever its queue has
 //! become short, and takes the share that its rate allows.
@@ -30,7 +30,7 @@ impl SlowHolders {
         entries.iter().filter(|entry| now < entry.start_time + entry.duration).map(|entry| entry.server).collect()
     }
 
-    /// Records that a later request to another server got its receipt before the one to `server` from `request_time`.
+    /// Records that the request to `server` from `request_time` was overtaken, or has got a late receipt.
     pub(super) fn record_delay(&self, server: ServerId, request_time: Instant, now: Instant) {
         self.avoid_server(server, request_time, now, (now - request_time) * WAIT_FACTOR);
     }

@@ -65,6 +65,21 @@ async fn later_stripes_avoid_a_slow_holder_until_that_expires() {
     tokio::time::timeout(Duration::from_secs(30), write_until_used).await.unwrap();
 }
 
+/// Its receipts come too soon for a second payload.
+#[tokio::test]
+async fn a_holder_with_late_receipts_gets_fewer_fragments() {
+    const WRITE_COUNT: usize = 20;
+    let (pool, members) = start_pool(24);
+    let session = pool.connect(SessionOptions::default()).await;
+    let (data, slow_server) = (make_data(1, 100_000), members[0]);
+    pool.lock_state().slow_server = Some((slow_server, Duration::from_millis(500)));
+    for _ in 0..WRITE_COUNT {
+        write_chunk(&session, 0, &data).await.unwrap();
+    }
+    let copy_count = pool.lock_state().fragments.keys().filter(|(server, _)| *server == slow_server).count();
+    assert!((1..WRITE_COUNT * 3 / 4).contains(&copy_count), "copy_count={copy_count}");
+}
+
 /// The hung target takes about ten grants, and the other sessions' announcements wait.
 #[tokio::test]
 async fn fragments_without_a_grant_move_and_their_holder_never_receives_them() {
