@@ -3,6 +3,7 @@
 //! Queueing a request never waits. Each connection dials, authenticates, sends and receives in its own task, so a host
 //! that never answers delays only the requests that are addressed to it.
 
+mod abandonment;
 mod offer;
 mod requests;
 mod silence;
@@ -27,6 +28,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
+use self::abandonment::set_reset_on_close;
 pub use self::offer::{PayloadOffer, PayloadTimes};
 use self::requests::{OutstandingRequests, ReplySender};
 use self::simulated::SIMULATED_NETWORK;
@@ -122,6 +124,7 @@ struct Connection {
     is_closed: AtomicBool,
     closed: Notify,
     silence: Notify,
+    offer_cancelled: Notify,
 }
 
 struct RequestTable {
@@ -375,6 +378,7 @@ impl Connection {
             is_closed: AtomicBool::new(false),
             closed: Notify::new(),
             silence: Notify::new(),
+            offer_cancelled: Notify::new(),
         }
     }
 
@@ -518,8 +522,13 @@ impl ConnectionTask {
         }
         let _permits = (OPEN_SOCKETS.add_socket(), LASTING_SOCKETS.add_socket());
         // Boxed, so that an idle connection does not keep the handshake's state.
-        let (start_time, opened) = (Instant::now(), Box::pin(self.open_stream_or_tunnel()).await);
-        let (mut stream, proxy) = opened.inspect_err(|_| refresh_address(&self.connection.address))?;
+        let start_time = Instant::now();
+        let (mut stream, proxy) = tokio::select! {
+            biased;
+            opened = Box::pin(self.open_stream_or_tunnel()) => opened.inspect_err(|_| refresh_address(&self.connection.address))?,
+            error = self.connection.wait_for_abandoned_connect(start_time) => return Err(error),
+        };
+        set_reset_on_close(&stream, false);
         let (read_half, write_half) = stream.split();
         let (outbox, stream) = (&self.connection.outbox, write_half.as_ref());
         tokio::select! {
@@ -529,6 +538,7 @@ impl ConnectionTask {
             result = outbox.send_frames(stream, |_| (), || async { stream.writable().await.map_err(convert_io_error) }) => result,
             error = self.dialer.siblings.tunnel_routes.wait_for_route_failure(proxy, stream) => Err(error),
             Err(error) = self.connection.watch_silence(stream) => Err(error),
+            error = self.connection.wait_for_abandonment(stream) => Err(error),
         }
     }
 
@@ -537,6 +547,7 @@ impl ConnectionTask {
         let (mut stream, connect_time) =
             connect_address(proxy_address.unwrap_or(address), credential.claims.role, size).await?;
         self.dialer.siblings.retransmission_bounds.prepare_handshake(&stream);
+        set_reset_on_close(&stream, true);
         if proxy_address.is_none() {
             let mut requests = self.connection.requests.lock();
             self.record_answer(requests.outstanding.find_first_send_time());
@@ -706,7 +717,11 @@ impl Drop for ReplyFuture {
         }
         let (outbox, request_id) = (&self.connection.outbox, self.request_id);
         let mut requests = self.connection.requests.lock();
-        self.offer.as_ref().inspect(|offer| offer.release_claim(request_id));
+        if let Some(offer) = &self.offer {
+            offer.release_claim(request_id);
+            self.receiver.close();
+            self.connection.offer_cancelled.notify_one();
+        }
         let is_server_waiting = match outbox.cancel_frame(request_id) {
             Some(FrameKind::Payload | FrameKind::Cancellation) => true,
             None | Some(FrameKind::Renewal) => {

@@ -88,6 +88,10 @@ impl OutstandingRequests {
         self.requests.insert(request_id, (sender, PayloadState::Announced { is_renewed: false }, Instant::now()));
     }
 
+    pub fn are_all_cancelled(&self) -> bool {
+        self.requests.values().all(|(sender, ..)| sender.is_closed())
+    }
+
     pub fn set_offer(&mut self, request_id: u64, offer: PayloadOffer) {
         self.offers.insert(request_id, offer);
     }

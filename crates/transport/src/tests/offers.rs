@@ -47,3 +47,39 @@ async fn a_cancelled_sender_leaves_the_payload_to_another_request() {
     drop(unanswered);
     assert!(limit_time(send_offer(&servers[2], create_store())).await.unwrap().payload == PAYLOAD[..]);
 }
+
+/// A relay stops reading inside the first payload.
+#[tokio::test]
+async fn a_connection_with_only_cancelled_payloads_is_reset() {
+    let (server, listener) =
+        (TestServer::start_new_pool(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    server.assert_serving().await;
+    server.service.advertised_address.set(address.clone()).unwrap();
+    let (connector, payload) = (Connector::new(server.derive_administrator()), vec![1; PAYLOAD_BYTES_MAX]);
+    let send_offer = || connector.send_offer(&address, &create_store(), create_payload(&payload), Some(<_>::default()));
+    let (first, mut second) = (send_offer(), send_offer());
+    let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
+    let (mut server_reader, mut server_writer) = TcpStream::connect(&server.address).await.unwrap().into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut server_reader, &mut client_writer).await });
+    limit_time(tokio::io::copy(&mut (&mut client_reader).take(32 << 10), &mut server_writer)).await.unwrap();
+    drop(first);
+    tokio::time::timeout(Duration::from_millis(100), &mut second).await.expect_err("the connection is still needed");
+    drop(second);
+    wait_until(|| connector.get_unresponsive_time(&address).is_none()).await;
+    let result = limit_time(tokio::io::copy(&mut client_reader, &mut tokio::io::sink())).await;
+    assert!(!result.is_ok_and(|byte_count| byte_count as usize >= PAYLOAD_BYTES_MAX / 2));
+}
+
+/// The listener accepts, and never answers.
+#[tokio::test]
+async fn a_late_handshake_is_reset_once_its_request_is_cancelled() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let connector = Connector::new(Credential::generate_pool().derive(Role::Administrator, None).unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    let reply = connector.send_offer(&address, &create_store(), create_payload(&PAYLOAD), Some(<_>::default()));
+    let mut stream = listener.accept().await.unwrap().0;
+    drop(reply);
+    let error = limit_time(stream.read_to_end(&mut Vec::new())).await.unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
