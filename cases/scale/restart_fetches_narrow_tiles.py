@@ -7,12 +7,11 @@ Promises: CK25. Kind: plain use is slow.
 
 from pathlib import Path
 
+import epochstore
 from bench.ranks.fields import write_fields
 from bench.results import BENCH_DIRECTORY
 from ranks_support import create_job_options, run_phases, start_ranks, write_job_checkpoint
 from support import IS_CONTROL, assert_true, run_case
-
-import epochstore
 
 WRITER_COUNT = 25
 READER_COUNT = WRITER_COUNT if IS_CONTROL else 16

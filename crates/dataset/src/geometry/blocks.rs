@@ -14,8 +14,10 @@ use serde::{Deserialize, Serialize};
 const PLANE_WEIGHT: usize = 3;
 /// Narrowing aims at this many blocks along each cut dimension. A restart then decodes up to a quarter too much in each.
 const NARROW_BLOCK_COUNT: u32 = 4;
-/// Narrowing stops at this edge length and this size, below which it costs over 3% of the ratio or of a writer's time.
-const NARROW_EDGE_LENGTH_MIN: u32 = 4;
+/// Narrowing stops at these edge lengths and this size, below which it costs over 3% of the ratio or of a writer's time.
+/// Halving a dimension gains most, so it may leave a shorter edge.
+const HALVED_EDGE_LENGTH_MIN: u32 = 4;
+const NARROW_EDGE_LENGTH_MIN: u32 = 8;
 const NARROW_BLOCK_BYTES_MIN: usize = 4608;
 /// [`copy_row`] moves this many bytes for a shorter row, if both buffers have them.
 pub(crate) const SHORT_ROW_BYTES: usize = 64;
@@ -64,9 +66,10 @@ impl BlockGrid {
         let mut counts = [0, 1, 2].map(|index| old_counts[index].div_ceil(if is_cut[index] { 1 } else { 2 }));
         let divide_dimension = |mut counts: [u32; 3], dimension: usize| {
             counts[dimension] += 1;
+            let edge_length_min = if counts[dimension] == 2 { HALVED_EDGE_LENGTH_MIN } else { NARROW_EDGE_LENGTH_MIN };
             let is_allowed = is_cut[dimension]
                 && counts[dimension] <= NARROW_BLOCK_COUNT
-                && compute_edges(counts)[dimension] >= NARROW_EDGE_LENGTH_MIN
+                && compute_edges(counts)[dimension] >= edge_length_min
                 && count_elements(counts) * element_bytes >= NARROW_BLOCK_BYTES_MIN;
             is_allowed.then_some((counts[dimension], counts))
         };
@@ -271,6 +274,7 @@ mod tests {
         for (shape, element_bytes, is_cut, expected) in [
             ([48, 10, 10], 4, COLUMNS, [48, 5, 5]),
             ([48, 10, 10], 8, COLUMNS, [24, 5, 5]),
+            ([48, 16, 16], 4, COLUMNS, [24, 8, 8]),
             ([48, 28, 28], 4, COLUMNS, [16, 10, 10]),
             ([48, 52, 52], 4, COLUMNS, [16, 13, 13]),
             ([10, 10, 48], 4, [true, true, false], [5, 5, 48]),
