@@ -47,6 +47,7 @@ one run unless it shows more. Stored bytes include parity, and vary by about 5% 
 
 The checkpoints with 2.27 and 2.11 ran at a load average above 200. Larger tiles were expected to compress better, and did not.
 A tile has about a third as many planes as rows, because a read of one level decodes all its planes. That weight was not tuned.
+Small pieces now have [narrower tiles](narrow-tiles.md).
 
 **The effort follows the stored units in flight.** Bit packing reaches 95% of the entropy coder's ratio on these fields, so it is the
 default, and the entropy coder runs only while two units are in flight. Its thresholds were reasoned, not compared with others.
