@@ -30,3 +30,12 @@ Six checkpoints of 384 MiB in pieces of 2 to 8 KiB, two kept, 8,000 ranks, 36 se
 
 The target of 1 GiB/s is **missed**. A piece still costs about one fragment, and 130 microseconds of CPU time in a flat profile. Fragments of at
 least 16 or 32 KiB saved up to a quarter of that, but wrote 3 device bytes per byte and were no faster.
+
+## Bursts of large writes
+
+In checkpoints of 10,000 ranks on 128 servers, the servers sent each other up to 0.8 GB/s during the last seconds, also without a new map. It began about one history window after the first stripes,
+and the pool had 7% to 14% more stripes than ranks, so the likely cause is the rewrite of small stripes. The runs did not record the rewritten bytes. A group gets only a few
+writes per second there, far below the rate of a burst.
+
+A burst therefore also begins when the leader has a heavy load or waiting clients. The leader itself is idle in the tail, so the burst lasts while the group's writes are at most 2 s apart.
+The same bounds apply. Its gain has not been measured on separate machines.

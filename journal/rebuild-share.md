@@ -22,3 +22,26 @@ In a model of a link of 6 MB/s, 100 MB/s or 25 GB/s, rebuild gets 9% to 11% besi
 ## Cost
 
 A rebuild that begins after an idle period waits 0.2 s for its second sample. Under load that never ends, a rebuild takes about ten times its idle duration.
+
+## Moves that only balance the pool
+
+With 40,000 ranks, a starved machine was down for 9 s. After its return it received 130 to 175 MB/s of stripes that had full redundancy, and then was the next checkpoint's tail.
+The share did not prevent that. It is a limit only while clients wait at the executing server, and under 8 MiB/s per target, which a starved server never reaches, the load counts as light.
+
+Relocation now has three passes: stripes without redundancy, those that lack a fragment or a tolerance or are being drained, and the rest. The last one ends as soon as
+the leader or a destination has a heavy load or waiting clients, and starts again a second later. Its orders say so, because only the destination knows its own load.
+
+| bound | outcome |
+|---|---|
+| none | Rejected. An extension would never end under continuous load. |
+| a time per group and pass | Rejected. Each step of the table's change would wait again. |
+| a time per server: the wait for a down server, but at least 60 s; none while the leader's space is short | Chosen. It starts again after a minute without such moves. |
+
+## Rebuild in a job's tail
+
+The machines sent each other 15% of a restart's bytes. A server that decodes sees only its own link, which is idle in the tail, so it runs at full speed. The slow sources'
+links still give servers a tenth, so the excess falls on idle servers; it matters where they share a network or processors with the busy ones. Letting each source return a delay to the
+leader was designed, and not built.
+
+With two machines down, 31% of all stripes have no redundancy, and are decoded at once. That is right even if the machines are only late: readers do not use a server that is down,
+and a copy from it would load the slowest machine. The remedy is to mark such a server slow instead of down.

@@ -50,4 +50,8 @@ A substitute is a member, so it did not search for the copies that relocations l
 - A server that was slow or in maintenance gets no fragment back, so the bound does not cover what stands for it.
 - A group logs its members, and restarts its rebuild, when a substitute's entry changes too. Holders are compared with the index only if they have fragments.
 - A leader examines its holder lists every 2 s while stripes commit. An idle group has no timer.
-- An exclusion of a whole domain counts the fragments that a new stripe can have there, up to the limit per domain, instead of the members.
+- A group whose writers have used all substitutes has up to 36 holders. Three simultaneous failures of unrelated servers then hit some stripe up to about six times as often, by the count of
+  triples in a group; with 512 servers that is 7% to 11% instead of 1.9%. The loss of any two servers, or of a tolerated domain, still hits none.
+- The checks before an exclusion count a group's holders, so that of several unrelated servers is refused more often. That of one tolerated domain counts the limit per domain instead.
+- A writer moves no fragment to a server with under half of the members' mean weight, which filled one in a test. Beside a rack that is too large to be tolerated, it gives a small rack no third holder of the group.
+- `pool maintain` no longer waits for stripes that only move between members, because that can last as long as a job runs.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use epochstore_protocol::{MEMBER_COUNT_MAX, Redundancy, ServerId, StripeId};
+use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_COUNT_MIN, Redundancy, ServerId, StripeId};
 use smallvec::SmallVec;
 
 use crate::domains::FaultDomains;
@@ -18,6 +18,10 @@ pub struct GroupLayout {
     pub members: Vec<ServerId>,
     /// Up to four members that hold the group's index, the leader first.
     pub replicas: Vec<ServerId>,
+    /// `None` if each server is a fault domain of its own, as far as the layout knows.
+    pub(crate) domains: Option<Arc<FaultDomains>>,
+    /// The members with under half of the regular members' mean weight.
+    pub(crate) light_members: Vec<ServerId>,
     pub(crate) substitution: Option<Substitution>,
 }
 
@@ -31,7 +35,6 @@ pub(crate) struct Substitution {
     pub avoided_members: Vec<ServerId>,
     /// The members that are or have been avoided, so that no fragment returns to them from a substitute.
     pub substituted_members: Vec<ServerId>,
-    pub domains: Arc<FaultDomains>,
     /// The most regular members in one fault domain. No stripe gets more holders in one.
     pub domain_holder_count_max: usize,
     pub stripe_width_max: usize,
@@ -40,7 +43,7 @@ pub(crate) struct Substitution {
 impl GroupLayout {
     /// Returns a layout without substitutes.
     pub fn new(members: Vec<ServerId>, replicas: Vec<ServerId>) -> Self {
-        Self { members, replicas, substitution: None }
+        Self { members, replicas, domains: None, light_members: Vec::new(), substitution: None }
     }
 
     /// Returns the leader, or `None` if no server is up.
@@ -119,9 +122,11 @@ impl GroupLayout {
         candidates.clone().find(|&member| !self.is_avoided(member)).or_else(|| candidates.next())
     }
 
-    /// Returns the member to which a writer moves the waiting fragment `index` of a stripe on `holders`. That is neither
-    /// one of `holders`, nor avoided, nor one that `is_excluded`. It is in the fault domain of the present holder, which
-    /// may share the cause of its delay, only if no other domain has room.
+    /// Returns the member to which a writer moves the waiting fragment `index` of a stripe on `holders`. That is none of
+    /// `holders`, not avoided, not light, and not one that `is_excluded`. It is in the fault domain of the present holder,
+    /// which may share the cause of its delay, only if no other domain has room.
+    ///
+    /// It keeps the group's limit per fault domain. `is_excluded` must keep the stripe's own spread, which can be better.
     pub fn choose_alternative(
         &self,
         stripe: StripeId,
@@ -131,15 +136,32 @@ impl GroupLayout {
     ) -> Option<ServerId> {
         let mut others = HolderList::from_slice(holders);
         let holder = others.remove(index);
-        let is_usable = |member: ServerId| member != holder && !self.is_avoided(member) && !is_excluded(member);
-        let is_preferred = |member: ServerId| is_usable(member) && !self.is_same_domain(member, holder);
+        let is_usable = |member: ServerId| {
+            member != holder
+                && !self.is_avoided(member)
+                && !self.light_members.contains(&member)
+                && !self.crowds_small_domain(member)
+                && !is_excluded(member)
+        };
+        let is_preferred = |member: ServerId| self.count_in_domain(&[holder], member) == 0 && is_usable(member);
         let preferred = self.iter_included_candidates(stripe, &others, is_preferred).next();
         preferred.or_else(|| self.iter_included_candidates(stripe, &others, is_usable).next())
     }
 
-    /// Returns whether two servers are in one fault domain. It is false in a group without substitutes.
-    pub fn is_same_domain(&self, server: ServerId, other: ServerId) -> bool {
-        self.substitution.as_ref().is_some_and(|it| it.domains.get_domain(server) == it.domains.get_domain(other))
+    /// Returns whether `member` is a substitute that would give a tolerated fault domain too many holders, in a group that
+    /// does not tolerate every domain. The checks before a stop or an exclusion can then only count the group's holders.
+    fn crowds_small_domain(&self, member: ServerId) -> bool {
+        self.substitution.as_ref().is_some_and(|substitution| substitution.domain_holder_count_max > PARITY_COUNT_MIN)
+            && self.get_substitutes().contains(&member)
+            && self.count_in_domain(self.get_regular_members(), member) <= PARITY_COUNT_MIN
+            && self.count_in_domain(&self.members, member) > PARITY_COUNT_MIN
+    }
+
+    /// Returns how many of `servers` are in the fault domain of `server`.
+    fn count_in_domain(&self, servers: &[ServerId], server: ServerId) -> usize {
+        self.domains
+            .as_ref()
+            .map_or_else(|| servers.contains(&server).into(), |domains| domains.count_in_domain(servers, server))
     }
 
     /// Returns the most fragments that a new stripe can have on the servers that satisfy `is_counted`.
@@ -203,8 +225,6 @@ impl GroupLayout {
 
     /// The regular members satisfy the limit together, so a stripe with fewer holders always has room for one of them.
     pub(crate) fn has_room_in_domain(&self, member: ServerId, holders: &[ServerId]) -> bool {
-        self.substitution
-            .as_ref()
-            .is_none_or(|it| it.domains.count_in_domain(holders, member) < it.domain_holder_count_max)
+        self.substitution.as_ref().is_none_or(|it| self.count_in_domain(holders, member) < it.domain_holder_count_max)
     }
 }

@@ -16,7 +16,7 @@ use crate::layout::GroupLayout;
 use crate::shares::TOLERANT_DOMAIN_LIMIT;
 use crate::slow_servers::choose_replicas;
 use crate::spares::{SpareList, choose_first_spares};
-use crate::substitutes::{SubstituteOrder, add_substitutes, choose_substitutes};
+use crate::substitutes::{SubstituteOrder, add_substitutes, choose_substitutes, list_light_members};
 
 /// The last lists of an extended pool without a table in this process. The replay of a large extension takes tens of milliseconds, and
 /// most new maps have the same table or one with a few more servers. The cache changes no result.
@@ -176,9 +176,11 @@ impl PreferenceTable {
         let spares = members.iter().copied().filter(|member| !row.members.contains(member));
         let ranked = row.iter_ranked_members().chain(spares).filter(is_up).collect();
         let mut layout = GroupLayout::new(members, choose_replicas(map, ranked));
+        layout.domains = Some(self.domains.clone());
         let order = self.substitute_order.get_or_init(|| SubstituteOrder::new(&self.domains));
         let substitutes = choose_substitutes(map, &self.domains, row.members, order.iter_servers(group));
         add_substitutes(&mut layout, map, &self.domains, substitutes, self.iter_spares(group, &[]));
+        layout.light_members = list_light_members(&layout, map);
         layout
     }
 

@@ -1,7 +1,6 @@
 //! The substitutes of a group. See `journal/standing-substitutes.md`.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
 use epochstore_protocol::{Generation, GroupId, MEMBER_COUNT_MAX, PARITY_COUNT_MIN, PoolMap, ServerId, StripeId};
 use smallvec::SmallVec;
@@ -82,12 +81,21 @@ pub(crate) fn choose_substitutes(
     candidates.into_iter().take(SUBSTITUTE_COUNT_MAX).map(|(_, server)| server).collect()
 }
 
+/// Returns the members of `layout` to which a writer moves no fragment, because they would soon be full.
+pub(crate) fn list_light_members(layout: &GroupLayout, map: &PoolMap) -> Vec<ServerId> {
+    let (get_weight, regular_members) =
+        (|server| u64::from(map.get_weight(server).get_hundredths()), layout.get_regular_members());
+    let total_weight: u64 = regular_members.iter().copied().map(get_weight).sum();
+    let members = layout.members.iter().copied();
+    members.filter(|&member| 2 * get_weight(member) * (regular_members.len() as u64) < total_weight).collect()
+}
+
 /// Appends `substitutes` to the members. Removes the members that are stopped for maintenance, whose new fragments then
 /// go to the substitutes too.
 pub(crate) fn add_substitutes(
     layout: &mut GroupLayout,
     map: &PoolMap,
-    domains: &Arc<FaultDomains>,
+    domains: &FaultDomains,
     mut substitutes: HolderList,
     spares: impl Iterator<Item = ServerId>,
 ) {
@@ -117,7 +125,6 @@ pub(crate) fn add_substitutes(
         substitutes: substitutes.to_vec(),
         avoided_members: members.iter().copied().filter(|&member| map.is_slow(member)).collect(),
         substituted_members: regular_members.filter(|&member| get_state(member).has_substitutes()).collect(),
-        domains: domains.clone(),
         domain_holder_count_max,
         stripe_width_max: slot_count,
     });

@@ -96,10 +96,27 @@ fn a_spare_and_a_light_substitute_are_overloaded() {
     assert!(!is_overloaded(&healthy, group, &moved_stripes));
     map.set_weight(&layout.get_substitutes()[..1], "0.1".parse().unwrap()).unwrap();
     assert!(is_overloaded(&Placement::new(Arc::new(map.clone())), group, &moved_stripes));
+    let stripes = write_stripes(&compute_layouts(&map)[0], |server| server == member);
+    assert!(!stripes.iter().flatten().any(|&holder| holder == layout.get_substitutes()[0]));
     map.servers[member.0 as usize].state = ServerState::Down;
     let spare_stripes = write_stripes(&compute_layouts(&map)[0], |_| false);
     for (stripe_count, may_have_had_slot, expected) in [(1, true, true), (31, false, false), (32, false, true)] {
         let holder_lists = [(&spare_stripes[0][..], stripe_count)];
         assert_eq!(healthy.has_overloaded_substitute(group, holder_lists, |_| may_have_had_slot), expected);
+    }
+}
+
+#[test]
+fn a_small_rack_beside_a_large_one_gets_no_third_holder() {
+    let mut map = create_map(48, 48, 12);
+    map.servers[..12].iter_mut().for_each(|entry| entry.fault_domain = "large".into());
+    for layout in compute_layouts(&map) {
+        let stripe = StripeId { generation: Generation(1), client: 2, sequence: 3 };
+        let mut holders = Vec::from_iter(layout.choose_holders(stripe, 18));
+        while let Some(server) = layout.choose_alternative(stripe, &holders, 0, |_| false) {
+            holders.push(server);
+        }
+        let count_holders = |rack| holders.iter().filter(|it| it.0 >= 12 && it.0 % 12 == rack).count();
+        assert!((0..12).all(|rack| count_holders(rack) <= 2), "{holders:?}");
     }
 }

@@ -135,14 +135,21 @@ fn check_group(
     status: &GroupStatus,
 ) -> Result<()> {
     let GroupStatus { group, degraded_stripe_count, misplaced_stripe_count, .. } = *status;
-    if degraded_stripe_count + misplaced_stripe_count > 0 {
+    let layout = placement.get_layout(group);
+    // Stripes that only move from substitutes to other members can wait for as long as a job runs.
+    let is_only_unbalanced =
+        status.concentrated_stripe_count == 0 && status.holders.iter().all(|holder| layout.members.contains(holder));
+    if degraded_stripe_count > 0 || misplaced_stripe_count > 0 && !is_only_unbalanced {
         return Err(Error::InvalidArgument(format!(
             "group {group} has {degraded_stripe_count} degraded and {misplaced_stripe_count} misplaced stripes, so \
              {domain} cannot stop yet; start the down servers, or run `epochstore wait` until the rebuild has finished"
         )));
     }
-    // Stripes that are written until the window begins can be on any member.
-    let holders = status.holders.iter().chain(&placement.get_layout(group).members);
+    // Stripes that are written until the window begins can be on any member. Unless one is slow, substitutes add
+    // no third holder to a fault domain.
+    let has_slow_member = layout.members.iter().any(|&member| layout.is_avoided(member));
+    let members = if has_slow_member { &layout.members } else { layout.get_regular_members() };
+    let holders = status.holders.iter().chain(members);
     let holder_count = BTreeSet::from_iter(holders.filter(|holder| servers.contains(holder))).len();
     let tolerates_any_domain = status.tolerances.values().all(|tolerance| tolerance.domain_count > 0)
         && placement.count_members_per_domain(group) <= parity_count_min;

@@ -58,7 +58,10 @@ impl Leader {
             }
             let is_complete =
                 groups.len() == usize::from(map.parameters.group_count) && self.get_map()?.version == map.version;
-            let verdict = groups.iter().try_for_each(|group| check_group(&map, &servers, group));
+            let placement = Placement::new(map.clone());
+            let verdict = groups.iter().try_for_each(|group| {
+                check_group(&map, &servers, group, find_domain_fragment_count(&placement, &servers, group))
+            });
             if is_complete && verdict.is_ok() {
                 let (unused, used) = servers.iter().partition::<Vec<_>, _>(|&&server| is_unused(&map, &groups, server));
                 // The state machine counts every server as a loss of every group.
@@ -181,7 +184,12 @@ fn is_unused(map: &PoolMap, groups: &[GroupStatus], server: ServerId) -> bool {
 }
 
 /// Refuses to make data of `group` unreadable, or to keep out a `Down` server whose return would make it readable.
-fn check_group(map: &PoolMap, servers: &[ServerId], group: &GroupStatus) -> Result<()> {
+fn check_group(
+    map: &PoolMap,
+    servers: &[ServerId],
+    group: &GroupStatus,
+    fragment_count_max: Option<usize>,
+) -> Result<()> {
     let holders = group.holders.iter().copied();
     let removed: Vec<_> =
         holders.clone().filter(|&holder| servers.contains(&holder) && !is_excluded(map, holder)).collect();
@@ -191,7 +199,7 @@ fn check_group(map: &PoolMap, servers: &[ServerId], group: &GroupStatus) -> Resu
     let loss_count = match reachable_count {
         // Other `Down` holders may still return with their data.
         0 => missing_count.min(removed.len() + excluded_count + group.damaged_holder_count as usize),
-        _ => missing_count + reachable_count,
+        _ => missing_count + reachable_count.min(fragment_count_max.unwrap_or(reachable_count)),
     };
     if removed.is_empty() || loss_count + group.unverified_holder_count as usize <= PARITY_COUNT_MIN {
         return Ok(());
@@ -208,6 +216,15 @@ fn check_group(map: &PoolMap, servers: &[ServerId], group: &GroupStatus) -> Resu
         group.group,
         group.unverified_holder_count
     )))
+}
+
+/// Returns a bound of the losses that `servers` are for one stripe of `group`, if they are of one tolerated fault domain.
+/// With substitutes, that has more holders of the group than of any one stripe.
+fn find_domain_fragment_count(placement: &Placement, servers: &[ServerId], group: &GroupStatus) -> Option<usize> {
+    let is_bounded = group.concentrated_stripe_count == 0 && is_one_domain(placement.get_map(), servers);
+    is_bounded
+        .then(|| placement.count_members_per_domain(group.group))
+        .filter(|count| (1..=PARITY_COUNT_MIN).contains(count))
 }
 
 /// Clients repeat the request until their timeout.
@@ -294,7 +311,32 @@ mod tests {
                 ..GroupStatus::default()
             };
             let servers: Vec<_> = servers.map(ServerId).collect();
-            assert_eq!(check_group(&build_map(), &servers, &group).is_ok(), is_allowed, "{servers:?} in {group:?}");
+            assert_eq!(
+                check_group(&build_map(), &servers, &group, None).is_ok(),
+                is_allowed,
+                "{servers:?} in {group:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_domain_with_substitutes_counts_as_the_fragments_of_one_stripe() {
+        let (servers, mut map) = ([3, 4, 5].map(ServerId), build_map());
+        map.servers.extend(vec![map.servers[7].clone(); 28]);
+        (0..).zip(&mut map.servers[3..]).for_each(|(index, entry)| entry.fault_domain = format!("rack-{}", index / 3));
+        map.parameters.initial_server_count = 36;
+        let placement = Placement::new(Arc::new(map.clone()));
+        for (concentrated_stripe_count, missing_fragment_count_max, is_allowed) in
+            [(0, 0, true), (1, 0, false), (0, 1, false)]
+        {
+            let group = GroupStatus {
+                holders: servers.into(),
+                concentrated_stripe_count,
+                missing_fragment_count_max,
+                ..GroupStatus::default()
+            };
+            let fragment_count_max = find_domain_fragment_count(&placement, &servers, &group);
+            assert_eq!(check_group(&map, &servers, &group, fragment_count_max).is_ok(), is_allowed, "{group:?}");
         }
     }
 
@@ -310,7 +352,7 @@ mod tests {
                 unverified_holder_count: unverified_count,
                 ..GroupStatus::default()
             };
-            assert_eq!(check_group(&build_map(), &[ServerId(2)], &group).is_ok(), is_allowed, "{group:?}");
+            assert_eq!(check_group(&build_map(), &[ServerId(2)], &group, None).is_ok(), is_allowed, "{group:?}");
             assert!(check_down_servers(&build_map(), &[ServerId(2)], &[group]).is_ok());
         }
         assert!(check_down_servers(&build_map(), &[ServerId(2)], &[]).is_err());
