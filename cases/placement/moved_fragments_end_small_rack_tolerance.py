@@ -4,12 +4,10 @@ That must stay so after writes during which servers pause for 0.15 s. The contro
 Promises: OP28. Kind: a refused procedure, and loss of acknowledged data after the loss of one rack.
 """
 
-import signal
-
 from harness.namespaces import enter_network_namespace
-from rack_support import RackPool, wait_for_status
-from substitute_support import pause_servers_in_turn, verify_array, write_array
-from support import MIB, assert_success, assert_true, run_case
+from rack_support import RackPool
+from substitute_support import pause_servers_in_turn, write_array
+from support import MIB, assert_true, run_case
 
 RACKS = [0] * 6 + [1 + index // 3 for index in range(24)]
 GROUP_COUNT = 4
