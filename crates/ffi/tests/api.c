@@ -140,10 +140,10 @@ static void test_strings_attributes_and_inquiry(void) {
     CHECK(epochstore_list_attributes(checkpoint, &listed, &count) == EPOCHSTORE_OK && count == 3);
     CHECK(!listed[0].variable && !strcmp(listed[0].values, "storm"));
     CHECK(!strcmp(((const char *const *)listed[1].values)[0], "höhe"));
-    CHECK(epochstore_select_attributes(checkpoint, NULL, &listed, &count) == EPOCHSTORE_OK && count == 2);
+    CHECK(epochstore_select_attributes(checkpoint, NULL, &listed, &count) == EPOCHSTORE_OK && count == 1);
     CHECK(epochstore_select_attributes(checkpoint, "absent", &listed, &count) == EPOCHSTORE_OK && count == 0);
-    CHECK(epochstore_select_attributes(checkpoint, "labels", &listed, &count) == EPOCHSTORE_OK && count == 1);
-    CHECK(!strcmp(listed[0].name, "range"));
+    CHECK(epochstore_select_attributes(checkpoint, "labels", &listed, &count) == EPOCHSTORE_OK && count == 2);
+    CHECK(!strcmp(listed[1].name, "range"));
     CHECK_OK(epochstore_find_attribute(checkpoint, "labels", "range", attributes));
     CHECK(attributes->shape[0] == 2 && ((const double *)attributes->values)[1] == -2);
     CHECK_ERROR(epochstore_find_attribute(checkpoint, NULL, "range", attributes), NOT_FOUND, "range");
