@@ -19,6 +19,9 @@ const QUEUE_DIVISOR: usize = 3;
 /// A second payload costs bytes, so it waits for this long and for [`TRANSFER_FACTOR`] typical transfers.
 const RECEIPT_TIMEOUT_MIN: Duration = Duration::from_millis(800);
 const TRANSFER_FACTOR: u32 = 4;
+/// A new connection costs as many packets as a fragment, so it waits for this long, or for a part of the typical latency.
+pub(super) const DIAL_DELAY_MIN: Duration = Duration::from_millis(500);
+const DIAL_DELAY_DIVISOR: u32 = 16;
 /// A shorter transfer is never slow, whatever the others take.
 const SLOW_TRANSFER_DURATION_MIN: Duration = Duration::from_millis(50);
 /// A predicted end of the queues extends a stripe's wait by at most this factor, because the rates can rise.
@@ -78,6 +81,12 @@ impl Deadlines {
         let idle_time = self.queue_end_time.min(predicted_time_max).max(wait_start_time);
         let grant_deadline = idle_time + self.grant_timeout * factor;
         progress.send_time.map_or(grant_deadline, |time| grant_deadline.max(time + self.receipt_timeout * factor))
+    }
+
+    /// Returns the earliest time for an offer to a server to which the session has no connection.
+    pub fn compute_dial_time(&self, progress: FragmentProgress) -> Instant {
+        let delay = DIAL_DELAY_MIN.max((self.median_time - self.start_time) / DIAL_DELAY_DIVISOR);
+        progress.request_time + delay * (1 << (progress.request_count - 1))
     }
 }
 

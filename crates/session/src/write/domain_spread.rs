@@ -25,8 +25,11 @@ impl<'a> DomainSpread<'a> {
     /// Returns whether a fragment may move from `holder` to `substitute`. `others` has every server that holds, or may come
     /// to hold, another fragment.
     pub fn is_move_allowed(&self, holder: ServerId, substitute: ServerId, others: &[ServerId]) -> bool {
-        self.count_in_domain(&[holder], substitute) == 1
-            || self.count_in_domain(others, substitute) < self.holder_count_max
+        self.is_same_domain(holder, substitute) || self.count_in_domain(others, substitute) < self.holder_count_max
+    }
+
+    pub fn is_same_domain(&self, server: ServerId, other: ServerId) -> bool {
+        self.count_in_domain(&[other], server) == 1
     }
 
     fn count_in_domain(&self, servers: &[ServerId], server: ServerId) -> usize {

@@ -18,7 +18,7 @@ use epochstore_transport::{PayloadOffer, PayloadTimes, Reply};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::deadlines::{Deadlines, FragmentProgress, list_slow_transfers};
+use super::deadlines::{DIAL_DELAY_MIN, Deadlines, FragmentProgress, list_slow_transfers};
 use super::domain_spread::DomainSpread;
 use super::receipts::ReceiptTable;
 use super::store::Permits;
@@ -165,6 +165,11 @@ impl<'a> FragmentCalls<'a> {
         self.calls.iter().any(|call| call.get_server() == server)
     }
 
+    fn is_connected(&self, placement: &Placement, server: ServerId) -> bool {
+        self.session.get_receive_age(placement, server).is_some()
+    }
+
+    /// Prefers a server to which the session has a connection, outside the holder's fault domain.
     fn choose_substitute(
         &self,
         placement: &Placement,
@@ -172,10 +177,23 @@ impl<'a> FragmentCalls<'a> {
         index: u8,
         avoided: &[ServerId],
     ) -> Option<ServerId> {
+        let (spread, holder) = (self.compute_spread(placement, receipts), receipts.get_holder(index).server);
+        let is_preferred = |server| !spread.is_same_domain(server, holder) && self.is_connected(placement, server);
+        self.find_substitute(placement, receipts, index, |server| !avoided.contains(&server) && is_preferred(server))
+            .or_else(|| self.find_substitute(placement, receipts, index, |server| !avoided.contains(&server)))
+    }
+
+    fn find_substitute(
+        &self,
+        placement: &Placement,
+        receipts: &ReceiptTable,
+        index: u8,
+        is_included: impl Fn(ServerId) -> bool,
+    ) -> Option<ServerId> {
         let (others, holder) = (self.list_other_servers(receipts, index), receipts.get_holder(index).server);
         let spread = self.compute_spread(placement, receipts);
         let is_excluded = |server| {
-            avoided.contains(&server)
+            !is_included(server)
                 || self.excluded_servers.contains(&server)
                 || self.has_call(server)
                 || !spread.is_move_allowed(holder, server, &others)
@@ -212,7 +230,7 @@ impl<'a> FragmentCalls<'a> {
             return false;
         };
         let (now, call_count, shared) = (Instant::now(), self.calls.len(), &*self.session.shared);
-        let mut next_deadline: Option<Instant> = None;
+        let record_deadline = |deadline: Instant| shared.watchdog.request_tick(deadline - now);
         for index in receipts.iter_missing_indexes() {
             let calls = self.calls.iter().filter(|call| call.index == index);
             let request_count = calls.clone().count();
@@ -224,19 +242,22 @@ impl<'a> FragmentCalls<'a> {
             let progress = FragmentProgress { request_count, request_time: latest.request_time, send_time };
             let deadline = deadlines.compute_deadline(progress);
             if now < deadline {
-                next_deadline = Some(next_deadline.map_or(deadline, |next| next.min(deadline)));
+                record_deadline(deadline);
                 continue;
             }
             let offer = if send_time.is_some() { PayloadOffer::default() } else { latest.offer.clone() };
             let avoided = shared.budgets.slow_holders.list_avoided_servers(now);
             let holder = Some(receipts.get_holder(index).server).filter(|&holder| !self.has_call(holder));
-            if let Some(server) = self.choose_substitute(placement, receipts, index, &avoided).or(holder)
-                && self.start_call(placement, receipts, index, server, offer).is_ok()
-            {
+            let Some(server) = self.choose_substitute(placement, receipts, index, &avoided).or(holder) else {
+                continue;
+            };
+            let dial_time = deadlines.compute_dial_time(progress);
+            if now < dial_time && !self.is_connected(placement, server) {
+                record_deadline(dial_time);
+            } else if self.start_call(placement, receipts, index, server, offer).is_ok() {
                 self.duplicate_count += usize::from(send_time.is_some());
             }
         }
-        next_deadline.inspect(|&deadline| shared.watchdog.request_tick(deadline - now));
         self.calls.len() > call_count
     }
 
@@ -400,11 +421,27 @@ impl<'a> FragmentCalls<'a> {
         }
         for loser in self.calls.extract_if(.., |call| call.index == winner.index) {
             if loser.request_time < winner.request_time {
-                slow_holders.record_delay(loser.get_server(), loser.request_time, Instant::now());
+                for server in list_delayed_servers(self.session, &loser) {
+                    slow_holders.record_delay(server, loser.request_time, Instant::now());
+                }
             }
             if self.duplicate_count > 0 {
                 self.excluded_servers.push(loser.get_server());
             }
         }
+    }
+}
+
+/// Returns the server of an overtaken call. A late handshake is likely to be that of its whole fault domain.
+fn list_delayed_servers(session: &Session, loser: &FragmentCall) -> Vec<ServerId> {
+    let (placement, server) = (session.get_placement(), loser.get_server());
+    let is_handshake_late =
+        loser.request_time.elapsed() >= DIAL_DELAY_MIN && session.get_receive_age(&placement, server).is_none();
+    let map = placement.get_map();
+    match map.get_server(server).map(|entry| &entry.fault_domain).filter(|name| is_handshake_late && !name.is_empty()) {
+        Some(name) => {
+            map.iter_servers().filter(|(_, entry)| entry.fault_domain == *name).map(|(server, _)| server).collect()
+        }
+        None => vec![server],
     }
 }

@@ -107,7 +107,8 @@ async fn a_server_session_waits_for_its_first_map_and_follows_later_ones() {
 
 #[tokio::test]
 async fn a_waiting_session_sends_few_map_requests_and_learns_of_a_change_without_a_report() {
-    let pool = MockPool::start(20);
+    // With further servers, a substitute would end the wait.
+    let pool = MockPool::start(18);
     pool.lock_state().is_detection_enabled = false;
     let victim = pool.get_chunk_layout(0).members[7];
     // The paused server is also the contact, and may hold a request for the map.
