@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
+use epochstore_client::STREAM_UNIT_BYTES;
 use epochstore_codec::{BlockLayout, Effort, ElementType, Encoder};
 use epochstore_protocol::{Compression, Threshold, define_threshold};
 use epochstore_stripe::Buffer;
@@ -251,7 +252,10 @@ impl UnitEncoder {
             if is_probed && probes.all(is_block_raw) {
                 return None;
             }
-            let output = self.output.get_or_insert_with(|| Buffer::allocate(self.remaining_bytes)).as_mut();
+            // With the full length, a stream's last unit reuses the pages of the one before.
+            let is_long = self.remaining_bytes > STREAM_UNIT_BYTES / 2;
+            let output_bytes = self.remaining_bytes.max(if is_long { STREAM_UNIT_BYTES } else { 0 });
+            let output = self.output.get_or_insert_with(|| Buffer::allocate(output_bytes)).as_mut();
             let (mut end, mut stored_lengths) = (self.output_bytes, Vec::with_capacity(block_count));
             for block in grid.iter_blocks() {
                 let stored = encoder.encode_block(grid.gather_block(block, array, buffer), get_layout(block), effort);

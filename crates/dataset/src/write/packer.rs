@@ -200,7 +200,12 @@ impl Packer {
                 let (buffer, used_bytes) = match &mut self.buffer {
                     Some(buffer) => buffer,
                     empty => {
-                        let (mut buffer, mut used_bytes) = (budget.allocate_buffer(unit_bytes).await, 0);
+                        // The budget touches every page, of which a short stream fills only the first.
+                        let mut buffer = match self.stored_length {
+                            0 => Buffer::allocate(unit_bytes),
+                            _ => budget.allocate_buffer(unit_bytes).await,
+                        };
+                        let mut used_bytes = 0;
                         for earlier in self.parts.drain(..) {
                             buffer.as_mut()[used_bytes..][..earlier.len()].copy_from_slice(&earlier);
                             used_bytes += earlier.len();
