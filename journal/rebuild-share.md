@@ -29,7 +29,7 @@ With 40,000 ranks, a starved machine was down for 9 s. After its return it recei
 The share did not prevent that. It is a limit only while clients wait at the executing server, and under 8 MiB/s per target, which a starved server never reaches, the load counts as light.
 
 Relocation now has three passes: stripes without redundancy, those that lack a fragment or a tolerance or are being drained, and the rest. The last one ends as soon as
-the leader or a destination has a heavy load or waiting clients, and starts again a second later. Its orders say so, because only the destination knows its own load.
+the leader or a destination has a heavy load or waiting clients, or is in [the tail of that](aggregation-during-bursts.md#bursts-of-large-writes), and starts again a second later. Its orders say so, because only the destination knows its own load.
 
 | bound | outcome |
 |---|---|
@@ -45,3 +45,8 @@ leader was designed, and not built.
 
 With two machines down, 31% of all stripes have no redundancy, and are decoded at once. That is right even if the machines are only late: readers do not use a server that is down,
 and a copy from it would load the slowest machine. The remedy is to mark such a server slow instead of down.
+
+## Open: slow links
+
+On 20 servers with links of 16 Mbit/s and 24 writers, 37 and 48 stripes still moved in the 9 s after a return, against 10 in 0.6.0 (single runs on a loaded host, before a load's tail counted).
+Such a load is light by its rate, so it is seen only while a link has a backlog for three quarters of a sample. The moves included those of vacated substitutes.

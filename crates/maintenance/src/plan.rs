@@ -67,12 +67,11 @@ pub(crate) fn is_misplaced(
     placement.get_layout(group).has_misplaced_fragment(policy, holders, get_state)
 }
 
-/// Returns whether stripes on `holders` survive the loss of fewer fault domains than the members of their group allow.
-/// That has up to `domain_member_count` members in one.
+/// Returns whether the stripes of `list` have more holders in one fault domain than the `domain_member_count` of their
+/// group, whose loss they could otherwise survive.
 pub(crate) fn is_concentrated(placement: &Placement, domain_member_count: usize, list: &HolderList) -> bool {
-    let parity_count = usize::from(list.parity_count);
-    placement.count_tolerated_domain_failures(list.holders.iter().copied(), parity_count)
-        < parity_count / domain_member_count.max(1)
+    domain_member_count <= usize::from(list.parity_count)
+        && placement.count_tolerated_domain_failures(list.holders.iter().copied(), domain_member_count.max(1)) == 0
 }
 
 /// Plans the repair of a stripe of `group`. `damaged_holders` are known to have no intact copy of their fragment.
@@ -183,6 +182,23 @@ pub(crate) mod tests {
             for stripe in [&old_stripe, &new_stripe] {
                 assert_eq!(plan_repair(&placement, GROUP, Vacate, stripe, &[]), RepairPlan::Healthy);
             }
+        }
+    }
+
+    #[test]
+    fn a_third_fragment_in_a_rack_is_concentrated_with_any_parity_count() {
+        let mut map = PoolMap::clone(create_placement(36, &[]).get_map());
+        (0..).zip(&mut map.servers).for_each(|(index, entry)| entry.fault_domain = format!("rack-{}", index / 4));
+        let placement = Placement::new(Arc::new(map));
+        for (holders, parity_count, domain_member_count, expected) in [
+            ([0, 1, 4, 5], 2, 2, false),
+            ([0, 1, 2, 4], 2, 2, true),
+            ([0, 1, 2, 4], 3, 2, true),
+            ([0, 1, 2, 4], 3, 3, false),
+            ([0, 1, 2, 3], 2, 3, false),
+        ] {
+            let list = HolderList { holders: holders.map(ServerId).into(), parity_count, stripe_count: 1 };
+            assert_eq!(is_concentrated(&placement, domain_member_count, &list), expected, "{list:?}");
         }
     }
 

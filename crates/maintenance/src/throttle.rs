@@ -14,6 +14,7 @@
 //!
 //! The head of a queue waits at most [`ADMISSION_DELAY_MAX`] for other work, so no class starves.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -36,6 +37,8 @@ const CLIENT_ACTIVITY_WINDOW: Duration = Duration::from_millis(300);
 const LIGHT_LOAD_BYTES_PER_SECOND: u64 = 8 << 20;
 /// For how long a heavy load counts after its end. That covers a checkpoint's slower servers and its commit.
 const HEAVY_LOAD_HOLD_TIME: Duration = Duration::from_millis(1500);
+/// For work that can wait, a load counts after its end for twice its duration, up to this. Slower servers are still busy then.
+const LOAD_TAIL_DURATION_MAX: Duration = Duration::from_secs(30);
 /// The least load of one client request, which also costs a device operation.
 const REQUEST_BYTES_MIN: usize = 8 << 10;
 /// Rebuild's bytes in flight per target under heavy client load: about one stripe of the largest size.
@@ -88,6 +91,8 @@ pub(crate) struct Throttle {
     client_bytes: AtomicU64,
     pub list_resources: OnceLock<ResourceLister>,
     rebuild_share: Mutex<RebuildShare>,
+    /// When the last observed load began, and when its tail ends, since `origin`.
+    load_period: Mutex<Range<Duration>>,
     target_count: usize,
     state: Mutex<State>,
     /// First-in, first-out queues, so that only one operation of each polls.
@@ -118,6 +123,7 @@ impl Throttle {
             client_bytes: AtomicU64::new(0),
             list_resources: OnceLock::new(),
             rebuild_share: Mutex::default(),
+            load_period: Mutex::default(),
             target_count,
             state: Mutex::default(),
             critical_queue: tokio::sync::Mutex::new(()),
@@ -187,7 +193,8 @@ impl Throttle {
         backlog_end > self.origin.elapsed() + CLIENT_ACTIVITY_WINDOW
     }
 
-    /// Returns whether the clients' load is heavy, or samples show that they wait for the link or a device.
+    /// Returns whether the clients' load is heavy, or samples show that they wait for the link or a device. The
+    /// tail of such a load counts too.
     pub fn is_under_load(&self) -> bool {
         self.check_client_load(RebuildShare::has_measured_contention)
     }
@@ -200,12 +207,17 @@ impl Throttle {
     fn check_client_load(&self, has_contention: fn(&RebuildShare, Duration) -> bool) -> bool {
         let (now, client_bytes) = (self.origin.elapsed(), self.client_bytes.load(Ordering::Relaxed));
         let activity_end = Duration::from_millis(self.client_activity_end.load(Ordering::Relaxed));
+        let mut period = self.load_period.lock();
         if activity_end.is_zero() || now >= activity_end + HEAVY_LOAD_HOLD_TIME {
-            return false;
+            return now < period.end;
         }
         let mut share = self.rebuild_share.lock();
         share.update_sample(now, client_bytes, || self.list_resource_counters());
-        has_contention(&share, now) || self.is_client_load_heavy()
+        if share.has_measured_contention(now) || self.is_client_load_heavy() {
+            let start = if now < period.end { period.start } else { now };
+            *period = start..now + (2 * (now - start)).clamp(HEAVY_LOAD_HOLD_TIME, LOAD_TAIL_DURATION_MAX);
+        }
+        now < period.end || has_contention(&share, now)
     }
 
     fn list_resource_counters(&self) -> Vec<TransferCounters> {
@@ -340,7 +352,10 @@ mod tests {
                 sleep(Duration::from_millis(100)).await;
                 assert!(throttle.is_server_idle() == is_idle || index < 5, "request_bytes={request_bytes}");
             }
-            sleep(CLIENT_ACTIVITY_WINDOW + HEAVY_LOAD_HOLD_TIME).await;
+            // The load has lasted for nearly 3 s.
+            sleep(Duration::from_secs(4)).await;
+            assert_eq!(throttle.is_server_idle(), is_idle);
+            sleep(Duration::from_secs(2)).await;
             assert!(throttle.is_server_idle());
         }
     }
