@@ -35,7 +35,7 @@ Hedging has no cost that these runs can show, and it removed the stall in two ru
 
 The third run was not analysed. Its likely cause is that the paused server led a group that the trace reads: lookups go
 only to the leader, so they wait for the failover whatever the fetches do. Sending snapshot lookups to a backup would
-remove that wait; it is not implemented.
+remove that wait, and [was added later](read-backlogs.md#lookups).
 
 ## Readers beside a checkpoint
 

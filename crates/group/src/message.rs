@@ -17,7 +17,8 @@ use crate::transfer::ImageChunk;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     /// Leader to backup. A log record follows this header. Answered by `Acknowledge` once it is durable.
-    Append(ConfigurationId),
+    /// `committed_epoch` is the last epoch of the leader's committed state, in little-endian bytes for a fixed length.
+    Append { configuration: ConfigurationId, committed_epoch: [u8; 8] },
     /// Leader to backup. Answered by `Acknowledge` at once, so that a slow disk is not mistaken for a lost message.
     Probe { configuration: ConfigurationId, round: u64 },
     /// Backup to leader, only while the configuration is open on that backup.

@@ -1,9 +1,10 @@
 //! One copy of a group's log under one configuration: an image of the state, and the records after it.
 //!
-//! A backup applies each record on arrival, before it is committed. That is safe because a backup answers no request:
-//! its state is used only by a failover, which adopts a replica's whole log. The leader applies committed records only.
+//! A backup applies each record on arrival, before it is committed. That is safe because a failover adopts a replica's whole
+//! log, and a backup answers only [`reads`] that no such record affects. The leader applies committed records only.
 
 mod link;
+mod reads;
 mod stored_size;
 mod witness;
 
@@ -12,8 +13,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use epochstore_index::GroupIndex;
 use epochstore_protocol::{
-    ConfigurationId, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, RetentionPressure,
-    Rope, ServerInstance, Threshold, decode, define_threshold, encode,
+    ConfigurationId, Epoch, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result,
+    RetentionPressure, Rope, ServerInstance, Threshold, decode, define_threshold, encode,
 };
 
 use self::link::RecentRecords;
@@ -43,6 +44,8 @@ pub(crate) struct Replica {
     stored_size: StoredSize,
     reordered_records: BTreeMap<LogPosition, Bytes>,
     probe_round: u64,
+    /// The highest last epoch of a leader's committed state that arrived with a record.
+    committed_epoch: Option<Epoch>,
     /// The configuration under which the disk knows this replica: the first of those that were linked.
     stored_id: ConfigurationId,
     /// The configuration that `configuration` was linked to. Until the next record, this is that one's log too.
@@ -67,6 +70,7 @@ impl Replica {
             stored_size: StoredSize::default(),
             reordered_records: BTreeMap::new(),
             probe_round: 0,
+            committed_epoch: None,
             predecessor: None,
             recent_records: RecentRecords::default(),
             has_dropped_records: false,

@@ -12,15 +12,12 @@ const fn is_ascending(durations: &[Duration]) -> bool {
 // A client waits for a server.
 const _: () = assert!(is_ascending(&[
     PROGRESS_INTERVAL,
-    FREE_HEDGE_TIMEOUT,
     PROGRESS_INTERVAL_MAX,
     REPORT_TIMEOUT,
     RECONNECT_TIMEOUT
 ]));
 /// How often a connection that waits in an advancing queue is told so.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// A hedge needs no budget once its holder has sent nothing for this long.
-pub const FREE_HEDGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// With many waiting connections the interval grows up to this, so that the reports themselves load no link.
 pub const PROGRESS_INTERVAL_MAX: Duration = Duration::from_secs(8);
 /// A suspect is reported after this long, which exceeds the interval of a busy server's progress frames. The servers'

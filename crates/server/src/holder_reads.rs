@@ -36,6 +36,11 @@ impl ReadContext {
         identify_client(self.maintenance.is_some(), self.scope.container, &self.responder)
     }
 
+    /// Refuses a cancelled read too, so that a slow device serves the readers that cannot decode around it.
+    fn try_start_read(&mut self, byte_count: usize) -> bool {
+        !self.responder.is_cancelled() && self.responder.try_reserve_payload(byte_count)
+    }
+
     fn send_reply(self, result: Result<Bytes>) {
         if let Some(maintenance) = &self.maintenance {
             maintenance.handle_client_io(result.as_ref().map_or(0, Bytes::len));
@@ -72,11 +77,14 @@ impl ReadReceiver for Fetch {
     }
 
     fn try_reserve_memory(&mut self, byte_count: usize) -> bool {
-        self.context.responder.try_reserve_payload(byte_count)
+        self.context.try_start_read(byte_count)
     }
 
     fn handle_refusal(self, byte_count: usize) {
         let Self { mut context, fragment, ranges, was_refused } = self;
+        if context.responder.is_cancelled() {
+            return;
+        }
         context.runtime.clone().spawn(async move {
             context.responder.reserve_payload(byte_count).await;
             if !was_refused {
@@ -117,10 +125,13 @@ impl ReadReceiver for Gather {
     }
 
     fn try_reserve_memory(&mut self, _: usize) -> bool {
-        self.context.responder.try_reserve_payload(self.gather.get_request().get_reply_bytes_max())
+        self.context.try_start_read(self.gather.get_request().get_reply_bytes_max())
     }
 
     fn handle_refusal(mut self, _: usize) {
+        if self.context.responder.is_cancelled() {
+            return;
+        }
         self.context.runtime.clone().spawn(async move {
             self.context.responder.reserve_payload(self.gather.get_request().get_reply_bytes_max()).await;
             self.submit_read().await;

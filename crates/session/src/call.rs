@@ -8,7 +8,7 @@ use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{
     CheckpointChange, Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest,
-    Request, Response, Result, ServerId, ServerInstance, StripeScope, Ticket, UpdateAttempt, draw_random_id,
+    ReadEpoch, Request, Response, Result, ServerId, ServerInstance, StripeScope, Ticket, UpdateAttempt, draw_random_id,
 };
 use epochstore_transport::{Payload, PayloadOffer, Reply, ReplyFuture};
 use tokio::time::Instant;
@@ -214,6 +214,15 @@ impl Session {
         if matches!(request, GroupRequest::Commit(_)) {
             return Err(Error::InvalidArgument("call_group cannot retry a commit safely; use write".into()));
         }
+        match (&request, self.shared.options.hedge_delay) {
+            (GroupRequest::Read { epoch: ReadEpoch::Issued(_) | ReadEpoch::Unverified(_), .. }, Some(hedge_delay)) => {
+                self.hedge_lookup(group, request, hedge_delay).await
+            }
+            _ => self.retry_at_leader(group, request).await,
+        }
+    }
+
+    pub(crate) async fn retry_at_leader(&self, group: GroupId, request: GroupRequest) -> Result<GroupReply> {
         let mut request = Request::Group { map_version: MapVersion(0), group, request };
         let mut retrier = Retrier::new(self, "a request to a group's leader");
         loop {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::{GroupRequest, MapVersion, PoolMap, Request, ServerId};
-use epochstore_transport::Connector;
+use epochstore_transport::{Connector, ReadBacklog};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -90,10 +90,10 @@ impl DataConnections {
         listed
     }
 
-    /// Returns the connector with the longer silence.
-    pub fn find_silent_connector(&self, address: &str) -> &Connector {
-        let is_main = self.main.get_unresponsive_time(address) >= self.bypass.get_unresponsive_time(address);
-        if is_main { &self.main } else { &self.bypass }
+    /// See [`Connector::get_read_backlog`].
+    pub fn get_read_backlog(&self, address: &str) -> ReadBacklog {
+        let (bypass, main) = (self.bypass.get_read_backlog(address), self.main.get_read_backlog(address));
+        std::cmp::max_by_key(bypass, main, |backlog| backlog.get_remainder())
     }
 
     /// See [`Connector::take_longest_answer_delay`].

@@ -145,7 +145,8 @@ impl<'a> StripeRead<'a> {
         let cost = self.estimate_cost(parts);
         // A read waits for the decode budget only once, so its permit must cover any later failure too.
         let decode_bytes = cost.hedge_bytes * parts.len().min(self.location.shape.parity_count.into()) as u32;
-        let mut monitor = HolderMonitor::new(session, self.location, cost, 0);
+        let mut monitor = HolderMonitor::new(session, self.scope, self.location, cost, 0);
+        monitor.record_answers(get_completed_indexes(parts));
         let mut fetches = self.start_fetches(parts, monitor.bypassed_indexes);
         let (mut new_indexes, mut decode_permit) = (monitor.bypassed_indexes, None);
         loop {
@@ -199,7 +200,12 @@ impl<'a> StripeRead<'a> {
         let omitted_bytes = shape.payload_bytes.saturating_sub(required_bytes);
         let hedge_bytes = (part_bytes_max * u32::from(shape.data_count)).min(part_bytes_max + omitted_bytes);
         let block_bytes_max = parts.iter().map(|part| part.gather.count_block_bytes()).max().unwrap_or(0);
-        ReadCost { required_bytes, hedge_bytes, delay_factor: (block_bytes_max / HEDGE_DELAY_UNIT_BYTES) as u32 }
+        ReadCost {
+            required_bytes,
+            part_bytes: part_bytes_max,
+            hedge_bytes,
+            delay_factor: (block_bytes_max / HEDGE_DELAY_UNIT_BYTES) as u32,
+        }
     }
 }
 

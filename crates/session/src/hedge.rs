@@ -1,42 +1,42 @@
 //! Decides which holders a stripe read *bypasses*, by decoding their bytes from other fragments.
 //!
-//! | holder | is bypassed | within the budget |
+//! | holder | is bypassed | is bounded by |
 //! |---|---|---|
-//! | *down* in the map | at once | no |
-//! | *slow*, in the map or by a recent hedge | once the others have replied, so it delivers what it can | no |
-//! | *late*: it takes several times as long as the others | then, which is a *hedge* | yes |
+//! | *down* in the map | at once | |
+//! | *slow*, in the map or by a recent hedge | once the others have replied, so it delivers what it can | |
+//! | *late*: it takes several times as long as the others | then, which is a *hedge* | the budget of [`history`] |
+//! | late by half a second, or it reports a long backlog | as [`policy`] decides, which is a hedge too | the sources' backlogs |
 //!
-//! `journal/hedged-reads.md` has the measurements.
+//! `journal/hedged-reads.md` and `journal/read-backlogs.md` have the measurements.
+
+mod history;
+mod policy;
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use epochstore_protocol::timeouts::FREE_HEDGE_TIMEOUT;
-use epochstore_protocol::{MapVersion, Request, Result, ServerEntry, ServerId, StripeLocation};
-use epochstore_transport::{Payload, Reply, ReplyFuture};
-use parking_lot::Mutex;
+use epochstore_placement::Placement;
+use epochstore_protocol::{
+    FragmentId, FragmentRequest, GatherRequest, MapVersion, Request, Result, ServerEntry, ServerId, StridedSpan,
+    StripeLocation, StripeScope,
+};
+use epochstore_transport::{Payload, ReadBacklog, Reply};
 use tokio::sync::futures::Notified;
 use tokio::time::{Instant, Sleep, sleep};
 
+pub(crate) use self::history::HedgeHistory;
+use self::history::INITIAL_LATENCY;
+use self::policy::{Action, Holder, HolderState, ProbeState, WaitingRead, estimate_amplification};
 use crate::Session;
+use crate::call::Call;
 use crate::fetches::{Fetches, HolderRequest};
 
 /// A holder is late after this many times the latency of other holders.
 const LATE_LATENCY_FACTOR: u32 = 3;
-/// Stands in for the latency of recent reads until one has completed.
-const INITIAL_LATENCY: Duration = Duration::from_millis(50);
-/// Hedges may add one byte per this many bytes read.
-const BUDGET_DIVISOR: i64 = 20;
-/// One hedge may exceed the budget by this much, which covers a read of a whole stripe or of 32 KiB. The first reads of a
-/// restart all find queues, and each rank would otherwise add up to a stripe to them. A holder that leaves a *probe*
-/// unanswered has no such queue but is paused, and its hedge may have any size.
-const DEBT_BYTES_MAX: i64 = 512 << 10;
-/// A holder has this long to answer a probe, or as long as it takes to be late.
-const PROBE_TIMEOUT_MIN: Duration = Duration::from_millis(100);
-/// An answer ends the holder's silence. If its disk hangs, the next silence must reach [`FREE_HEDGE_TIMEOUT`].
-const PROBE_INTERVAL: Duration = FREE_HEDGE_TIMEOUT.saturating_mul(2);
-const BUDGET_BYTES_MAX: i64 = 16 << 20;
+/// A probe is as large as a request of its read, up to this size.
+const PROBE_BYTES_MAX: u32 = 256 << 10;
 /// A hedge that is this many times as fast as its late holder shows that the pool is not overloaded. Its bytes return to
 /// the budget, and the session treats the holder as slow for [`SLOW_DURATION`], or for as long as it stays silent.
 const SLOW_LATENCY_FACTOR: u32 = 8;
@@ -44,61 +44,10 @@ const SLOW_DURATION: Duration = Duration::from_secs(3);
 /// The least interval of a read's checks for slow and late holders.
 const CHECK_INTERVAL_MIN: Duration = Duration::from_millis(15);
 
-/// What the reads of a session share.
-#[derive(Default)]
-pub(crate) struct HedgeHistory(Mutex<History>);
-
-#[derive(Default)]
-struct History {
-    /// Follows a rise of the holders' latency at once, and a fall gradually.
-    latency: Option<Duration>,
-    budget_bytes: i64,
-    /// The holders that a hedge has shown to be slow, and when.
-    slow_holders: Vec<(ServerId, Instant)>,
-    /// The recent probes, and when they were sent. Dropping a future would cancel its request.
-    probes: Vec<(ServerId, Instant, ReplyFuture)>,
-}
-
-impl History {
-    fn record_latency(&mut self, sample: Duration) {
-        self.latency = Some(self.latency.map_or(sample, |latency| sample.max((latency * 7 + sample) / 8)));
-    }
-
-    fn record_read(&mut self, byte_count: u32) {
-        self.add_budget(i64::from(byte_count) / BUDGET_DIVISOR);
-    }
-
-    /// Returns whether a hedge may start, and if so charges its bytes.
-    fn try_charge_hedge(&mut self, byte_count: u32, is_exempt: bool) -> bool {
-        let is_allowed = is_exempt || self.budget_bytes >= (i64::from(byte_count) - DEBT_BYTES_MAX).max(0);
-        if is_allowed {
-            self.add_budget(-i64::from(byte_count));
-        }
-        is_allowed
-    }
-
-    fn add_budget(&mut self, byte_count: i64) {
-        self.budget_bytes = (self.budget_bytes + byte_count).clamp(-BUDGET_BYTES_MAX, BUDGET_BYTES_MAX);
-    }
-}
-
 impl Session {
-    /// Returns whether `holder` has been silent for `timeout` after a request that needs no disk and no grant. It sends one
-    /// unless that was done recently.
-    fn probe_for_pause(&self, holder: ServerId, timeout: Duration) -> bool {
-        let (placement, probes) = (self.get_placement(), &mut self.shared.hedge_history.0.lock().probes);
-        let (map, unresponsive_time) = (placement.get_map(), self.get_unresponsive_time(&placement, holder));
-        probes.retain(|(_, send_time, _)| send_time.elapsed() < PROBE_INTERVAL);
-        if let Some((_, send_time, _)) = probes.iter().find(|(other, ..)| *other == holder) {
-            return (timeout..=unresponsive_time).contains(&send_time.elapsed());
-        }
-        if let Some(entry) = map.get_server(holder).filter(|_| unresponsive_time >= CHECK_INTERVAL_MIN) {
-            let request = Request::GetMap { known_version: map.version, minimum_version: MapVersion(0) };
-            let connector = self.shared.data_connections.find_silent_connector(&entry.address);
-            let reply = connector.send_request(&entry.address, &request, Payload::new());
-            probes.push((holder, Instant::now(), reply));
-        }
-        false
+    fn get_read_backlog(&self, placement: &Placement, server: ServerId) -> ReadBacklog {
+        let entry = placement.get_map().get_server(server);
+        entry.map_or_else(ReadBacklog::default, |entry| self.shared.data_connections.get_read_backlog(&entry.address))
     }
 
     /// Returns a bit for each fragment of a stripe whose holder is down in the map.
@@ -129,6 +78,8 @@ impl Session {
 pub(crate) struct ReadCost {
     /// The bytes that it fetches if it decodes nothing.
     pub required_bytes: u32,
+    /// The most that it fetches from one holder.
+    pub part_bytes: u32,
     /// An estimate of the bytes that a hedge adds.
     pub hedge_bytes: u32,
     /// Multiplies `hedge_delay` while too few holders have replied to tell how long its requests take.
@@ -138,6 +89,7 @@ pub(crate) struct ReadCost {
 /// Watches the holders of one read. Each mask has a bit per fragment index.
 pub(crate) struct HolderMonitor<'a> {
     session: &'a Session,
+    scope: StripeScope,
     location: &'a StripeLocation,
     cost: ReadCost,
     map_version: MapVersion,
@@ -150,6 +102,12 @@ pub(crate) struct HolderMonitor<'a> {
     start_time: Instant,
     /// The requests since the start or the last bypass.
     round: Round,
+    /// The holders that have delivered since the read's start, and the late ones among them.
+    answered_indexes: u32,
+    answered_late_indexes: u32,
+    probe: Option<(Instant, Call)>,
+    /// Whether the first check has been due.
+    is_delayed: bool,
     charged_bytes: i64,
     is_check_due: bool,
     event: Pin<Box<Notified<'a>>>,
@@ -178,10 +136,17 @@ impl Round {
 
 impl<'a> HolderMonitor<'a> {
     /// `late_indexes` are those of an earlier pass of the same read.
-    pub fn new(session: &'a Session, location: &'a StripeLocation, cost: ReadCost, late_indexes: u32) -> Self {
+    pub fn new(
+        session: &'a Session,
+        scope: StripeScope,
+        location: &'a StripeLocation,
+        cost: ReadCost,
+        late_indexes: u32,
+    ) -> Self {
         let start_time = Instant::now();
         let mut monitor = Self {
             session,
+            scope,
             location,
             cost,
             map_version: MapVersion(0),
@@ -191,6 +156,10 @@ impl<'a> HolderMonitor<'a> {
             bypassed_indexes: late_indexes,
             start_time,
             round: Round::new(start_time),
+            answered_indexes: 0,
+            answered_late_indexes: 0,
+            probe: None,
+            is_delayed: false,
             charged_bytes: 0,
             is_check_due: false,
             event: Box::pin(session.shared.events.notified()),
@@ -224,14 +193,19 @@ impl<'a> HolderMonitor<'a> {
                 biased;
                 reply = poll_fn(|context| fetches.poll_reply(context)) => {
                     self.round.record_reply();
+                    let index_bit = u32::from(reply.1.is_ok()) << reply.0.get_fragment_index();
+                    self.answered_indexes |= index_bit;
+                    self.answered_late_indexes |= index_bit & self.late_indexes;
                     return Some(reply);
                 }
                 () = &mut self.event => {
                     self.event.set(self.session.shared.events.notified());
                     fetches.check_timeouts();
+                    self.is_check_due = self.is_delayed;
                     return None;
                 }
-                () = &mut self.check_timer => {}
+                () = poll_fn(|context| poll_probe(self.session, &mut self.probe, context)) => return None,
+                () = &mut self.check_timer, if !self.is_delayed => {}
             }
             // The replies that wait behind a late one are taken before the check.
             if !fetches.await_all_replies() {
@@ -243,6 +217,10 @@ impl<'a> HolderMonitor<'a> {
 
     /// Updates the masks, and returns the newly bypassed indexes. Call it after each [`Self::wait_for_reply`].
     pub fn update_bypasses(&mut self, pending_indexes: u32, failed_indexes: u32) -> u32 {
+        // A late holder that has delivered after all leaves its parity to another.
+        let delivered_indexes = std::mem::take(&mut self.answered_late_indexes) & !pending_indexes;
+        self.late_indexes &= !delivered_indexes;
+        self.bypassed_indexes &= !(delivered_indexes & !self.down_indexes & !failed_indexes);
         let (old_indexes, is_check_due) = (self.bypassed_indexes, std::mem::take(&mut self.is_check_due));
         self.bypassed_indexes |= failed_indexes;
         if is_check_due || self.session.shared.maps.get_version() > self.map_version {
@@ -252,9 +230,12 @@ impl<'a> HolderMonitor<'a> {
         if awaited_indexes & !self.slow_indexes == 0 && (is_check_due || self.round.reply_count > 0) {
             self.try_bypass(awaited_indexes);
         }
-        if is_check_due {
+        self.is_delayed |= is_check_due;
+        if self.is_delayed {
             let interval = self.hedge_late_holders(pending_indexes & !self.bypassed_indexes);
-            self.check_timer.set(sleep(interval.max(CHECK_INTERVAL_MIN)));
+            if interval < Duration::MAX {
+                self.session.shared.watchdog.request_tick(interval.max(CHECK_INTERVAL_MIN));
+            }
         }
         if pending_indexes & self.bypassed_indexes & !old_indexes != 0 {
             let round = std::mem::replace(&mut self.round, Round::new(Instant::now()));
@@ -280,11 +261,21 @@ impl<'a> HolderMonitor<'a> {
         }
     }
 
-    /// Returns the bypassed indexes, and as many slow ones as decoding can do without.
+    /// Counts the replies that arrived before the monitor existed.
+    pub fn record_answers(&mut self, indexes: u32) {
+        self.answered_indexes |= indexes;
+    }
+
+    /// Returns the bypassed indexes, and as many slow ones and backlogged parities as decoding can do without.
     pub fn choose_avoided_indexes(&self) -> u32 {
         let add_index =
             |mask: u32, index: u8| if self.can_decode_without(mask | 1 << index) { mask | 1 << index } else { mask };
-        iter_indexes(self.slow_indexes).fold(self.bypassed_indexes, add_index)
+        let (placement, holders) = (self.session.get_placement(), &self.location.holders);
+        let parities = (self.location.shape.data_count..holders.len() as u8).map(|index| {
+            (self.session.get_read_backlog(&placement, holders[usize::from(index)]).get_remainder(), index)
+        });
+        let backlogged_parity = parities.max().filter(|(backlog, _)| !backlog.is_zero()).map(|(_, index)| index);
+        iter_indexes(self.slow_indexes).chain(backlogged_parity).fold(self.bypassed_indexes, add_index)
     }
 
     pub fn can_decode_without(&self, indexes: u32) -> bool {
@@ -310,42 +301,93 @@ impl<'a> HolderMonitor<'a> {
         }
     }
 
-    /// Returns the time until the next check.
+    /// Returns the time after which the decision may change without a reply, a report or a new map.
     fn hedge_late_holders(&mut self, awaited_indexes: u32) -> Duration {
-        let shared = &*self.session.shared;
-        let wait_duration = self.round.start_time.elapsed();
-        let Some(hedge_delay) = shared.options.hedge_delay else { return wait_duration };
-        let latency = shared.hedge_history.0.lock().latency.unwrap_or(INITIAL_LATENCY).max(self.round.last_latency);
+        let Some(hedge_delay) = self.session.shared.options.hedge_delay else { return Duration::MAX };
+        let read = self.describe_read(awaited_indexes);
+        let can_bypass_all = awaited_indexes != 0 && self.can_decode_without(self.bypassed_indexes | awaited_indexes);
+        let (late_indexes, interval) = match read.choose_action(hedge_delay) {
+            Action::Hedge(indexes) => (indexes, hedge_delay),
+            Action::SendProbe => {
+                self.send_probe(awaited_indexes);
+                (0, read.wait_duration / 2)
+            }
+            Action::Wait(interval) if !can_bypass_all => (0, interval),
+            Action::Wait(interval) => match self.try_charge_hedge(hedge_delay) {
+                Duration::ZERO => (awaited_indexes, hedge_delay),
+                budget_interval => (0, interval.min(budget_interval)),
+            },
+        };
+        self.late_indexes |= late_indexes;
+        self.bypassed_indexes |= late_indexes;
+        interval
+    }
+
+    fn describe_read(&self, awaited_indexes: u32) -> WaitingRead {
+        let (placement, shape) = (self.session.get_placement(), self.location.shape);
+        let describe_holder = |index: u8| Holder {
+            index,
+            state: match (awaited_indexes >> index & 1, self.answered_indexes >> index & 1) {
+                (1, _) => HolderState::Pending,
+                (_, 1) => HolderState::Answered,
+                _ => HolderState::Unused,
+            },
+            backlog: self.session.get_read_backlog(&placement, self.location.holders[usize::from(index)]),
+        };
+        let probe = self.session.shared.hedge_history.0.lock().probe;
+        WaitingRead {
+            holders: self.iter_indexes_outside(self.bypassed_indexes).map(describe_holder).collect(),
+            spare_count: usize::from(shape.parity_count).saturating_sub(self.bypassed_indexes.count_ones() as usize),
+            amplification: estimate_amplification(shape, self.cost.required_bytes),
+            wait_duration: self.start_time.elapsed(),
+            progress_duration: self.round.start_time - self.start_time + self.round.last_latency,
+            probe: probe.map(|(send_time, price)| ProbeState { age: send_time.elapsed(), price }),
+        }
+    }
+
+    fn iter_indexes_outside(&self, excluded_indexes: u32) -> impl Iterator<Item = u8> + use<> {
+        iter_indexes(!excluded_indexes & ((1 << self.location.shape.get_width()) - 1))
+    }
+
+    /// Returns zero if the budget has paid for a hedge, and otherwise the time until it may.
+    fn try_charge_hedge(&mut self, hedge_delay: Duration) -> Duration {
+        let (history, wait_duration) = (&self.session.shared.hedge_history.0, self.round.start_time.elapsed());
+        let latency = history.lock().latency.unwrap_or(INITIAL_LATENCY).max(self.round.last_latency);
         let delay_factor =
             if self.round.reply_count > self.location.shape.parity_count.into() { 1 } else { self.cost.delay_factor };
         let threshold = hedge_delay.saturating_mul(delay_factor.max(1)).max(latency * LATE_LATENCY_FACTOR);
         if wait_duration < threshold {
-            return (threshold - wait_duration).min(wait_duration * 2);
+            return threshold - wait_duration;
         }
         // More silent holders than parities indicate overload.
-        let is_overloaded =
-            || !self.can_decode_without(self.find_silent_indexes(threshold / 2) & !self.bypassed_indexes);
-        if awaited_indexes == 0 || !self.can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded()
-        {
-            return wait_duration / 4;
-        }
-        let is_unresponsive = awaited_indexes & !self.find_silent_indexes(FREE_HEDGE_TIMEOUT) == 0;
+        let is_overloaded = !self.can_decode_without(self.find_silent_indexes(threshold / 2) & !self.bypassed_indexes);
         // A read's first hedge would be wasted if it had to wait for a late source.
-        let is_exempt = is_unresponsive || self.late_indexes != 0;
-        let try_charge = |is_exempt| shared.hedge_history.0.lock().try_charge_hedge(self.cost.hedge_bytes, is_exempt);
-        let has_debt = || shared.hedge_history.0.lock().budget_bytes < 0;
-        let is_paused =
-            |holder| self.session.probe_for_pause(holder, PROBE_TIMEOUT_MIN.max(latency * LATE_LATENCY_FACTOR));
-        let get_holder = |index: u8| self.location.holders[usize::from(index)];
-        // All holders are probed at once.
-        let are_paused = || iter_indexes(awaited_indexes).filter(|&index| !is_paused(get_holder(index))).count() == 0;
-        if !(try_charge(is_exempt) || !has_debt() && are_paused() && try_charge(true)) {
-            return wait_duration / 4;
+        if is_overloaded
+            || !history.lock().try_charge_hedge(self.cost.hedge_bytes, self.late_indexes != 0 && self.charged_bytes > 0)
+        {
+            return wait_duration;
         }
         self.charged_bytes += i64::from(self.cost.hedge_bytes);
-        self.late_indexes |= awaited_indexes;
-        self.bypassed_indexes |= awaited_indexes;
         Duration::ZERO
+    }
+
+    /// Asks a possible source for as many bytes as a hedge would. Parities come first, and the session's probes rotate.
+    fn send_probe(&mut self, awaited_indexes: u32) {
+        let (&StripeLocation { id, shape, .. }, send_time) = (self.location, Instant::now());
+        let indexes = Vec::from_iter(self.iter_indexes_outside(awaited_indexes | self.bypassed_indexes));
+        let history = &mut *self.session.shared.hedge_history.0.lock();
+        let Some(&index) = indexes.iter().rev().cycle().nth(history.probe_count % indexes.len().max(1)) else { return };
+        let byte_count = self.cost.part_bytes.min(shape.get_fragment_bytes()).clamp(1, PROBE_BYTES_MAX);
+        let spans = vec![StridedSpan::new_contiguous(0, byte_count.into())];
+        let gather =
+            GatherRequest { fragment: FragmentId { stripe: id, index }, shape, spans, factor: 1, consumed_bytes: 0 };
+        let placement = self.session.get_placement();
+        let (map_version, scope) = (placement.get_map().version, self.scope);
+        let request = Request::Fragment { map_version, scope, request: FragmentRequest::Gather(gather) };
+        let call =
+            Call::start(self.session, &placement, self.location.holders[usize::from(index)], &request, Payload::new());
+        (history.probe, history.probe_count) = (Some((send_time, None)), history.probe_count + 1);
+        self.probe = call.ok().map(|call| (send_time, call));
     }
 
     fn find_silent_indexes(&self, unresponsive_time_min: Duration) -> u32 {
@@ -356,36 +398,20 @@ impl<'a> HolderMonitor<'a> {
     }
 }
 
+fn poll_probe(session: &Session, probe: &mut Option<(Instant, Call)>, context: &mut Context<'_>) -> Poll<()> {
+    let Some((send_time, call)) = probe else { return Poll::Pending };
+    if ready!(call.poll_reply(session, context)).is_ok() {
+        let backlog = session.get_read_backlog(&session.get_placement(), call.instance.server).get_remainder();
+        session.shared.hedge_history.0.lock().probe = Some((*send_time, Some(backlog.max(send_time.elapsed()))));
+    }
+    *probe = None;
+    Poll::Ready(())
+}
+
 pub(crate) fn iter_indexes(mask: u32) -> impl Iterator<Item = u8> {
     (0..(u32::BITS - mask.leading_zeros()) as u8).filter(move |index| mask & 1 << index != 0)
 }
 
 fn select_indexes(location: &StripeLocation, is_selected: impl Fn(ServerId) -> bool) -> u32 {
     location.holders.iter().rev().fold(0, |mask, &holder| mask << 1 | u32::from(is_selected(holder)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn hedges_stay_within_five_percent_if_every_read_is_late() {
-        let (mut history, mut hedge_count) = (History::default(), 0);
-        for _ in 0..3300 {
-            hedge_count += usize::from(history.try_charge_hedge(16 * 20_000, false));
-            history.record_read(20_000);
-        }
-        assert_eq!(hedge_count, 1 + 3300 / 20 / 16);
-        assert!(!history.try_charge_hedge(1, false) && history.try_charge_hedge(1, true));
-    }
-
-    #[test]
-    fn the_latency_estimate_rises_at_once_and_falls_gradually() {
-        let mut history = History::default();
-        let estimates = [2, 800, 0].map(|milliseconds| {
-            history.record_latency(Duration::from_millis(milliseconds));
-            history.latency.unwrap().as_millis()
-        });
-        assert_eq!(estimates, [2, 800, 700]);
-    }
 }

@@ -26,6 +26,7 @@ mod history;
 mod ids;
 #[cfg(feature = "fault-injection")]
 mod injection;
+mod lookup;
 mod map_check;
 mod maps;
 mod memory;

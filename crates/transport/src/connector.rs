@@ -43,6 +43,7 @@ use crate::frame::{EncodedFrame, Frame, FrameKind, GrantMessage, Payload};
 use crate::handshake::{Destination, HANDSHAKE_TIMEOUT, authenticate_server, exchange_echo};
 use crate::link::{CONGESTION_REPORT_LIFETIME, GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
 use crate::outbox::Outbox;
+use crate::read_backlog::{ReadBacklog, ReportedBacklog};
 use crate::reader::FrameReader;
 use crate::resolver::refresh_address;
 use crate::retransmission::RetransmissionBounds;
@@ -132,6 +133,7 @@ struct RequestTable {
     /// The later of the last received byte and the time at which an answer became due.
     wait_start_time: Instant,
     receive_time: Option<Instant>,
+    read_backlog: ReportedBacklog,
     failure: Option<Failure>,
 }
 
@@ -311,6 +313,12 @@ impl Connector {
         self.0.dialer.is_host_congested()
     }
 
+    /// Returns the time that the server last reported for all its unanswered reads.
+    pub fn get_read_backlog(&self, address: &str) -> ReadBacklog {
+        let reported = self.0.connections.read().get(address).map(|connection| connection.requests.lock().read_backlog);
+        reported.unwrap_or_default().get_backlog(Instant::now())
+    }
+
     /// Returns whether a server that answered a recent read has many writers waiting.
     pub fn has_write_backlog(&self) -> bool {
         self.0.dialer.write_backlog_time.lock().is_some_and(|time| time.elapsed() < WRITE_BACKLOG_LIFETIME)
@@ -368,6 +376,7 @@ impl Connection {
             outstanding: OutstandingRequests::default(),
             wait_start_time: Instant::now(),
             receive_time: None,
+            read_backlog: ReportedBacklog::default(),
             failure: None,
         };
         Self {
@@ -636,6 +645,10 @@ impl ConnectionTask {
             }
             FrameKind::WriteBacklog => {
                 *self.dialer.write_backlog_time.lock() = Some(Instant::now());
+                return Ok(());
+            }
+            FrameKind::ReadBacklog => {
+                self.connection.requests.lock().read_backlog.record_report(Instant::now(), decode(frame.message)?);
                 return Ok(());
             }
             FrameKind::Probe => {

@@ -75,6 +75,8 @@ pub(crate) enum FrameKind {
     Probe = 13,
     /// No message. Like `Progress`, but the queue is that of the link of the client's host, which loses packets.
     Congestion = 14,
+    /// The `Duration` of the server's read backlog. It may precede a reply or a report of progress, or follow a read.
+    ReadBacklog = 15,
 }
 
 /// The message of [`FrameKind::Grant`].
@@ -126,6 +128,7 @@ impl Header {
             FrameKind::Renewal,
             FrameKind::Probe,
             FrameKind::Congestion,
+            FrameKind::ReadBacklog,
         ];
         let kind = kinds.into_iter().find(|&kind| wire.kind == kind as u16);
         let kind = kind.ok_or_else(|| Error::Malformed(format!("unknown frame kind {}", wire.kind)))?;

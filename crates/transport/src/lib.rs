@@ -20,6 +20,7 @@ mod link;
 mod outbox;
 mod payload_queue;
 mod pool_file;
+mod read_backlog;
 mod reader;
 mod resolver;
 mod responder;
@@ -46,6 +47,7 @@ pub use frame::Payload;
 pub use link::{Link, LinkCounters, LinkSchedule, TrafficClass, TransferAttributes, TransferId};
 pub use payload_queue::PayloadQueue;
 pub use pool_file::{PoolFile, write_private_file};
+pub use read_backlog::ReadBacklog;
 pub use resolver::{
     ResolvedHost, add_address_hints, confirm_address, get_known_addresses, refresh_address, resolve_host,
 };

@@ -22,6 +22,7 @@ use crate::link::{
     Link, TrafficClass, TransferAttributes, TransferId, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME, Waiter,
 };
 use crate::outbox::Outbox;
+use crate::read_backlog::{ATTACHED_REPORT_ERROR_MIN, ReadQueue, ReportedBacklog, SEPARATE_REPORT_ERROR_MIN};
 
 /// A connection reads no further request while its unanswered requests and unsent replies are charged this much.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -44,6 +45,10 @@ pub(crate) struct ReplyChannel {
     /// The latest cancelled requests whose reply was not waiting for the link. It may have been sent, or be unfinished.
     cancelled_ids: parking_lot::Mutex<BTreeSet<u64>>,
     backlog_report_time: parking_lot::Mutex<Option<Instant>>,
+    read_queue: Arc<parking_lot::Mutex<ReadQueue>>,
+    /// The count of this connection's reads in `read_queue`.
+    read_count: AtomicUsize,
+    reported_backlog: parking_lot::Mutex<ReportedBacklog>,
     charged_bytes: AtomicUsize,
     window_opened: Notify,
     reply_budget: Arc<Budget>,
@@ -67,12 +72,15 @@ pub(crate) struct Charge {
     permit: Option<OwnedSemaphorePermit>,
     /// Whether the reply is a transfer in the schedule of the link.
     pub(crate) is_paced: bool,
+    /// The size of a read in the read queue, and whether its reply has been released for sending.
+    read: Option<(usize, bool)>,
 }
 
 impl ReplyChannel {
     pub(crate) fn new(
         claims: Claims,
         reply_budget: Arc<Budget>,
+        read_queue: Arc<parking_lot::Mutex<ReadQueue>>,
         link: Arc<Link>,
         class: TrafficClass,
         host_id: u64,
@@ -84,6 +92,9 @@ impl ReplyChannel {
             claims,
             cancelled_ids: <_>::default(),
             backlog_report_time: <_>::default(),
+            read_queue,
+            read_count: AtomicUsize::new(0),
+            reported_backlog: <_>::default(),
             outbox: Outbox::new(),
             charged_bytes: AtomicUsize::new(0),
             window_opened: Notify::new(),
@@ -143,7 +154,28 @@ impl ReplyChannel {
     /// Queues a frame without a message, unless another frame is about to leave.
     pub(crate) fn send_report(self: &Arc<Self>, kind: FrameKind) {
         if self.outbox.get_control_bytes() == 0 {
+            self.report_read_backlog(ATTACHED_REPORT_ERROR_MIN);
             self.send_control_frame(kind, 0, &());
+        }
+    }
+
+    /// Queues a reply that need not wait, or no longer waits, for the link.
+    pub(crate) fn send_reply_frame(self: &Arc<Self>, frame: EncodedFrame, mut charge: Charge) {
+        if let Some((_, is_sent)) = &mut charge.read {
+            *is_sent = !frame.payload.is_empty();
+            self.report_read_backlog(ATTACHED_REPORT_ERROR_MIN);
+        }
+        self.outbox.push_frame(frame, Some(charge));
+    }
+
+    fn report_read_backlog(self: &Arc<Self>, error_min: Duration) {
+        if self.read_count.load(Ordering::Relaxed) == 0 {
+            return;
+        }
+        let now = tokio::time::Instant::now();
+        let backlog = self.read_queue.lock().estimate_backlog(now);
+        if self.reported_backlog.lock().try_report(now, backlog, error_min) {
+            self.send_control_frame(FrameKind::ReadBacklog, 0, &backlog);
         }
     }
 
@@ -226,7 +258,7 @@ impl ReplyChannel {
 
 impl Charge {
     fn new(channel: &Arc<ReplyChannel>) -> Self {
-        let mut charge = Self { channel: channel.clone(), bytes: 0, permit: None, is_paced: false };
+        let mut charge = Self { channel: channel.clone(), bytes: 0, permit: None, is_paced: false, read: None };
         charge.raise_to(REQUEST_CHARGE_BYTES_MIN);
         charge
     }
@@ -247,6 +279,10 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        if let Some((byte_count, is_sent)) = self.read {
+            self.channel.read_count.fetch_sub(1, Ordering::Relaxed);
+            self.channel.read_queue.lock().remove_read(tokio::time::Instant::now(), byte_count, is_sent);
+        }
         if let Some(byte_count) = self.permit.take().map(|permit| permit.num_permits())
             && self.channel.reserved_bytes.fetch_sub(byte_count, Ordering::AcqRel) >= REDUCED_WINDOW_BYTES
         {
@@ -303,6 +339,19 @@ impl Responder {
             container: None,
             observer: None,
         }
+    }
+
+    pub(crate) fn add_to_read_queue(&mut self, byte_count: usize) {
+        let Some(charge) = &mut self.charge else { return };
+        charge.read = Some((byte_count, false));
+        charge.channel.read_count.fetch_add(1, Ordering::Relaxed);
+        charge.channel.read_queue.lock().add_read(tokio::time::Instant::now(), byte_count);
+        charge.channel.report_read_backlog(SEPARATE_REPORT_ERROR_MIN);
+    }
+
+    /// Returns whether the peer no longer needs the payload of the reply.
+    pub fn is_cancelled(&self) -> bool {
+        self.charge.as_ref().is_some_and(|charge| charge.channel.cancelled_ids.lock().contains(&self.request_id))
     }
 
     /// Returns a number that no other open connection has, or zero for a notification.
@@ -394,7 +443,7 @@ impl Responder {
         }
         // The charges include the reply's own and one for each unanswered request.
         if frame.payload.is_empty() || channel.get_charged_bytes() <= UNSCHEDULED_BYTES_MAX {
-            return channel.outbox.push_frame(frame, Some(charge));
+            return channel.send_reply_frame(frame, charge);
         }
         charge.is_paced = true;
         let id = channel.get_transfer_id(self.request_id);

@@ -194,6 +194,7 @@ impl<S: Service> Server<S> {
         let guard = ChannelGuard(ReplyChannel::new(
             identity.claims,
             class.reply_budget.clone(),
+            class.read_queue.clone(),
             self.link.clone(),
             class.traffic_class,
             FixedState::default().hash_one(peer.ip()),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ConfigurationId, GroupConfiguration, MapVersion, ReplicaKey, Result, ServerId, ServerInstance,
+    ConfigurationId, Epoch, GroupConfiguration, MapVersion, ReplicaKey, Result, ServerId, ServerInstance,
 };
 
 use super::requests::Input;
@@ -24,7 +24,7 @@ impl Group {
         context: &mut Context,
     ) -> Result<()> {
         match (message, &mut self.role) {
-            (PeerMessage::Append(configuration), _) => {
+            (PeerMessage::Append { configuration, committed_epoch }, _) => {
                 // Only a serving leader appends. `Recorded` may have been lost, and `pool recover` relies on the backups.
                 if self.recorded.as_ref().is_none_or(|recorded| recorded.id < configuration)
                     && let Some(replica) = self.replicas.get(&configuration)
@@ -32,6 +32,7 @@ impl Group {
                     self.handle_recorded(replica.configuration.clone(), context);
                 }
                 if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
+                    replica.record_committed_epoch(Epoch(u64::from_le_bytes(committed_epoch)));
                     replica
                         .handle_append(trailer, context)
                         .inspect_err(|_| self.discard_replica(sender, configuration, context))?;

@@ -1,8 +1,8 @@
-//! Admission of requests: pass them to the leader, hold them while it activates, or refuse them.
+//! Admission of requests: answer them as a backup, pass them to the leader, hold them while it activates, or refuse them.
 
 use std::time::Duration;
 
-use epochstore_protocol::{Error, GroupRequest};
+use epochstore_protocol::{Error, GroupReply, GroupRequest, ReadEpoch};
 
 use super::{Group, REPLICA_COUNT_MIN, Role};
 use crate::activation::format_servers;
@@ -28,6 +28,18 @@ pub(super) struct HeldInput {
 
 impl Group {
     pub fn handle_request(&mut self, token: u64, request: GroupRequest, context: &mut Context) {
+        if let GroupRequest::Read {
+            container,
+            epoch: ReadEpoch::Issued(epoch) | ReadEpoch::Unverified(epoch),
+            ref query,
+        } = request
+            && matches!(self.role, Role::Passive)
+            && let Some(replica) = self.replicas.get(&self.minimum_open)
+            && let Some(result) = replica.try_run_query(container, query, epoch, context)
+        {
+            context.count_rare_event("read answered by a backup");
+            return context.send_reply(token, Ok(GroupReply::Read { epoch, result }));
+        }
         self.submit_input(Input::Request { token, request }, context);
     }
 

@@ -104,7 +104,7 @@ impl ReplicatedLog {
             last_position: position,
             open_buffer: Vec::new(),
             open_entries: Vec::new(),
-            header_bytes: encode_into(&PeerMessage::Append(replica.configuration.id), Vec::new()).len(),
+            header_bytes: encode_into(&create_append_header(replica), Vec::new()).len(),
             batches: VecDeque::new(),
             pending_bytes: 0,
             update_memory_bytes: 0,
@@ -148,7 +148,7 @@ impl ReplicatedLog {
         let mut buffer = std::mem::take(&mut self.open_buffer);
         if buffer.is_empty() {
             buffer.reserve(BATCH_BYTES_INITIAL);
-            buffer = encode_into(&(PeerMessage::Append(self.configuration), self.last_position.get_next()), buffer);
+            buffer = encode_into(&(create_append_header(replica), self.last_position.get_next()), buffer);
         }
         let entry_offset = buffer.len();
         self.open_buffer = encode_into(&entry, buffer);
@@ -325,6 +325,13 @@ impl ReplicatedLog {
         waiters.extend(self.open_entries.into_iter().map(|(_, waiter)| waiter));
         waiters.extend(self.confirmations.into_iter().map(|confirmation| confirmation.waiter));
         waiters
+    }
+}
+
+fn create_append_header(replica: &Replica) -> PeerMessage {
+    PeerMessage::Append {
+        configuration: replica.configuration.id,
+        committed_epoch: replica.state.last_epoch.0.to_le_bytes(),
     }
 }
 

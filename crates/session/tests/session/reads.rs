@@ -1,7 +1,6 @@
 //! Degraded and hedged stripe reads.
 
 use bytes::Bytes;
-use epochstore_protocol::timeouts::FREE_HEDGE_TIMEOUT;
 use epochstore_protocol::{
     Error, FragmentId, GroupId, Redundancy, Result, ServerId, ServerState, Span, StridedSpan, StripeLocation,
     StripeScope,
@@ -108,7 +107,7 @@ async fn silent_holders_are_hedged() {
 
 /// The hedge of this read adds about 900 KB, and the session has no budget yet.
 #[tokio::test]
-async fn a_first_large_hedge_waits_for_a_holder_that_answers_probes_but_not_for_a_paused_one() {
+async fn a_read_without_a_budget_decodes_around_a_paused_holder_and_one_that_holds_fetches() {
     for is_paused in [true, false] {
         let options = SessionOptions { timeout: std::time::Duration::MAX, ..Default::default() };
         let stripe = StoredStripe::store(options).await;
@@ -118,10 +117,8 @@ async fn a_first_large_hedge_waits_for_a_holder_that_answers_probes_but_not_for_
         } else {
             stripe.pool.lock_state().fetch_holding_server = Some(holder);
         }
-        let start_time = std::time::Instant::now();
         stripe.verify_range(0, 60_000).await.unwrap();
-        let duration = start_time.elapsed();
-        assert_eq!(duration < FREE_HEDGE_TIMEOUT, is_paused, "the read took {duration:?}");
+        assert!(stripe.pool.lock_state().gathered_bytes >= 60_000, "no probe preceded the hedge");
     }
 }
 

@@ -22,6 +22,9 @@ use super::world::World;
 /// The probability that a client pauses between an announcement and its payload.
 const SENDER_PAUSE_PROBABILITY: f64 = 0.003;
 
+/// The probability that a server with a limited link reports a read backlog. It may be longer or shorter than the real one.
+const READ_BACKLOG_PROBABILITY: f64 = 0.05;
+
 type ReplySender = UnboundedSender<Result<(u64, Result<Reply>)>>;
 
 /// Connects the process that is running now.
@@ -31,7 +34,7 @@ pub(super) fn open_connection(address: &str) -> Result<SimulatedConnection> {
     let server = placement.get_map().iter_servers().find(|(_, entry)| entry.address == address);
     let instance = server.and_then(|(server, _)| world.get_cluster().get_server(server).instance);
     let instance = instance.ok_or_else(|| Error::Io("the connection was refused".into()))?;
-    let (sender, replies) = unbounded_channel();
+    let ((sender, replies), (backlog_sender, read_backlogs)) = (unbounded_channel(), unbounded_channel());
     let mut flow_id = 0;
     if let Some(link) = world.get_link(instance) {
         flow_id = world.get_cluster().create_token();
@@ -43,11 +46,12 @@ pub(super) fn open_connection(address: &str) -> Result<SimulatedConnection> {
         world.observer.borrow_mut().observe_request(&world, process.id, &mut request, &payload);
         world.observer.borrow_mut().observe_destination(&world, instance.server, &request);
         let (link, id) = (world.get_link(instance), TransferId { flow_id, request_id });
-        let exchange = Exchange { world: world.clone(), process, instance, link, id, sender: sender.clone() };
+        let (sender, backlog_sender) = (sender.clone(), backlog_sender.clone());
+        let exchange = Exchange { world: world.clone(), process, instance, link, id, sender, backlog_sender };
         exchange.process.record_activity();
         world.spawn_task(exchange.run_with_timeout(request, payload));
     };
-    Ok(SimulatedConnection { send_request: Box::new(send_request), replies })
+    Ok(SimulatedConnection { send_request: Box::new(send_request), replies, read_backlogs })
 }
 
 /// One request and its reply.
@@ -58,6 +62,7 @@ struct Exchange {
     link: Option<Rc<Link>>,
     id: TransferId,
     sender: ReplySender,
+    backlog_sender: UnboundedSender<Duration>,
 }
 
 impl Exchange {
@@ -123,6 +128,7 @@ impl Exchange {
         if let (Some(link), Ok(Reply { payload, .. })) = (&self.link, &result)
             && !payload.is_empty()
         {
+            self.wait_in_read_backlog().await;
             link.egress.wait_for_grant(world, self.id, payload.len()).await?;
             self.check_connection(link)?;
             link.egress.transmit_payload(world, self.id, payload.len()).await;
@@ -130,6 +136,16 @@ impl Exchange {
         }
         self.transmit_message(self.process.server.map(|sender| (server, sender))).await?;
         Ok(result)
+    }
+
+    async fn wait_in_read_backlog(&self) {
+        let world = &self.world;
+        if world.is_fault_phase.get() && world.draw_bool(READ_BACKLOG_PROBABILITY) {
+            world.count_event("link: read backlog reported");
+            // The receiver is gone if the connection has ended.
+            let _ = self.backlog_sender.send(world.draw_duration(0..5000));
+            world.sleep_for(world.draw_duration(0..1000)).await;
+        }
     }
 
     /// Checks the map version now, and stores `payload` under whichever map the server has when it arrives (P4).

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{Error, Request, Result, decode};
@@ -16,6 +17,8 @@ pub struct SimulatedConnection {
     pub send_request: Box<dyn Fn(u64, Request, Bytes) + Send + Sync>,
     /// Replies with the ids of their requests. An outer error ends the connection.
     pub replies: UnboundedReceiver<Result<(u64, Result<Reply>)>>,
+    /// The server's reports of its read backlog.
+    pub read_backlogs: UnboundedReceiver<Duration>,
 }
 
 /// Opens a connection to an address.
@@ -47,6 +50,9 @@ impl SimulatedConnection {
                         // The receiver is gone if the request was cancelled.
                         let _ = sender.send(reply);
                     }
+                }
+                Some(backlog) = self.read_backlogs.recv() => {
+                    connection.requests.lock().read_backlog.record_report(tokio::time::Instant::now(), backlog);
                 }
                 Some(batch) = poll_fn(|context| connection.outbox.poll_batch(context)) => {
                     // A cancellation may always arrive too late, so the simulated server answers every request.

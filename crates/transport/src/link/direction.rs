@@ -135,7 +135,7 @@ impl Direction {
         }
         for (id, Waiter { channel, reply }) in grants {
             match reply.map(|reply| *reply) {
-                Some((frame, charge)) => channel.outbox.push_frame(frame, Some(charge)),
+                Some((frame, charge)) => channel.send_reply_frame(frame, charge),
                 None => channel.send_control_frame(FrameKind::Grant, id.request_id, &message),
             }
         }

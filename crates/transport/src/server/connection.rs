@@ -354,6 +354,7 @@ impl<'a, S: Service> Connection<'a, S> {
         let deferral = may_defer.then(|| self.class.deferrals.clone().try_acquire_owned().ok()).flatten();
         let reserved_bytes = reply_bytes.filter(|_| deferral.is_none());
         let mut responder = Responder::new(self.channel, request_id, deferral);
+        reply_bytes.inspect(|&byte_count| responder.add_to_read_queue(byte_count));
         if let Some(byte_count) = reserved_bytes {
             responder.reserve_payload(byte_count).await;
         }

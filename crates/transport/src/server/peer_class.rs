@@ -4,11 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use epochstore_protocol::{Error, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Result};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::budget::Budget;
 use crate::descriptors::{LASTING_SOCKETS, SocketPermit};
 use crate::link::TrafficClass;
+use crate::read_backlog::ReadQueue;
 
 /// Bound of the receive buffers, and twice that of the stalled payloads in the kernel.
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
@@ -26,6 +28,7 @@ pub(super) struct PeerClass {
     pub receive_budget: Budget,
     pub partial_payloads: Budget,
     pub reply_budget: Arc<Budget>,
+    pub read_queue: Arc<Mutex<ReadQueue>>,
     pub deferrals: Arc<Semaphore>,
 }
 
@@ -38,6 +41,7 @@ impl PeerClass {
             receive_budget: Budget::new("memory for partial frames", RECEIVE_BUDGET_BYTES),
             partial_payloads: Budget::new("kernel memory for partial payloads", RECEIVE_BUDGET_BYTES),
             reply_budget: Arc::new(Budget::new("memory for unsent replies", REPLY_BUDGET_BYTES)),
+            read_queue: Arc::default(),
             deferrals: Arc::new(Semaphore::new(DEFERRED_FETCH_COUNT_MAX)),
         }
     }

@@ -6,6 +6,7 @@ mod grants;
 mod offers;
 mod parsing;
 mod payload_queues;
+mod read_backlogs;
 mod roles;
 mod stalls;
 mod tunnels;
@@ -30,8 +31,9 @@ const CONTAINER: ContainerId = ContainerId(1);
 const STRIPE: StripeId = StripeId { generation: Generation(5), client: 6, sequence: 7 };
 const FRAGMENT: FragmentId = FragmentId { stripe: STRIPE, index: 0 };
 const SCOPE: StripeScope = StripeScope { container: CONTAINER, group: GroupId(0) };
+const HELD_FETCH_BYTES: u32 = 54_321;
 
-/// Echoes a store's payload, answers a fetch with zeros, and keeps the responder of a scrub.
+/// Echoes a store's payload, answers a fetch with zeros, and keeps the responder of a scrub or of a fetch of [`HELD_FETCH_BYTES`].
 #[derive(Default)]
 struct TestService {
     advertised_address: std::sync::OnceLock<String>,
@@ -48,6 +50,9 @@ impl Service for TestService {
         self.requests.lock().push(request.clone());
         match request {
             Request::Fragment { request: FragmentRequest::Fetch { ranges, .. }, .. } => {
+                if ranges[0].length == HELD_FETCH_BYTES {
+                    return self.responders.lock().push(responder);
+                }
                 responder.send_payload(Response::Done, Bytes::from_static(&ZEROS[..ranges[0].length as usize]));
             }
             Request::Pool(PoolRequest::OpenContainer(name)) => {
@@ -160,6 +165,10 @@ async fn read_message<T: serde::de::DeserializeOwned>(stream: &mut TcpStream, ex
         let mut header = [0; HEADER_BYTES];
         limit_time(stream.read_exact(&mut header)).await.unwrap();
         let header = Header::parse_bytes(&header).unwrap();
+        if header.kind == FrameKind::ReadBacklog {
+            stream.read_exact(&mut vec![0; header.message_bytes]).await.unwrap();
+            continue;
+        }
         if header.kind != FrameKind::Probe || expected_kind == FrameKind::Probe {
             break header;
         }

@@ -1,0 +1,51 @@
+# Hedging by the holders' backlogs
+
+## Problem
+
+Hedges had 5% of a reader's bytes, and waited for three times the latency of the other holders. In a restart that latency is the whole
+restart, because a rank sends most requests at once. At full size, 90% of the bytes had moved after 38 s, and the rest took 41 s more.
+
+Decoding is not free. A rank of another decomposition selects about half of a stripe, so each decoded byte costs 1 + 15 x 0.5 bytes: its
+*amplification*. With four slow racks of 32, two stripes in five also have more slow holders than parities.
+
+## Options
+
+A queueing model had the geometry of `unequal-racks`: fair queueing by host and connection, one round of requests, and no processor time.
+Entries are the time over the limit and the bytes per byte, as means of three seeds.
+
+| a read hedges | equal racks | four slow racks that change | three at half the rate | one at a tenth |
+|---|---|---|---|---|
+| never | 1.11; 1.00 | 2.09; 1.00 | 2.24; 1.00 | 7.78; 1.00 |
+| after a gap since its last reply, if a probe of a source is quick | 1.11; 1.00 | 1.85; 1.29 | 1.58; 1.23 | 1.67; 1.25 |
+| the same, almost without the gap | 1.28; 1.20 | 1.90; 1.59 | 1.77; 1.51 | 1.69; 1.55 |
+| **by reported backlogs** | 1.11; 1.00 | 1.61; 1.36 | 1.49; 1.27 | 1.35; 1.20 |
+| the same, cancelling the late request at once | 1.11; 1.00 | 1.88; 1.30 | 1.35; 1.18 | 1.34; 1.18 |
+| the same, but a late holder that delivers stays bypassed | 1.11; 1.00 | 1.82; 1.33 | 1.49; 1.26 | 1.35; 1.20 |
+
+With exact knowledge of all queues the model reached 1.57 in the second column, so 1.5 seems out of reach with two parities.
+
+I first built the probes, with a memory of each holder's delay. On real processes equal racks then fetched 1.27 bytes per byte instead of 1.10: under fair
+queueing a latency says little about a queue, and one probe often finds an idle server in a busy pool.
+
+## Design
+
+- A server divides the bytes of its unanswered reads by its recent rate. That **backlog** includes the waits for devices and memory, which the link's
+  schedule does not see. It sends it when the reader's own extrapolation is wrong by a quarter, usually in the packet of a reply.
+- A read hedges a holder whose backlog exceeds the sources' mean backlog times the amplification, by 0.5 s and by a quarter of its wait. Dense reads therefore leave a slow
+  holder first. Hedges lengthen the sources' backlogs, which ends them, so they need no budget.
+- The late request stays queued until the decoding is complete, because the holder may recover or a source be slow too. A cancelled read now also leaves the device's queue.
+- A paused process or a starved machine reports nothing. It is hedged after a gap, and a read of one or two holders first probes a source. This replaces the probe for
+  pauses and the exemption after 3 s of silence. A large read from a paused holder now waits 0.5 s instead of 0.1 s, and one from a hung disk 0.5 s instead of 3 s.
+
+The model missed that ranks read in several rounds, so that queues refill. A source's report that had "drained" made the pool look idle, and equal racks
+fetched 1.18 bytes per byte. Reports now count in full for up to 2 s.
+
+## Lookups
+
+An analyst's get also waits for a lookup, and a starved machine leads one group in 32. Each log record now carries the last epoch of the leader's committed state, and a backup
+answers reads at or below it, unless an intent overlaps. The backup's own last epoch would not do: it includes records that a failover may drop. A client asks a backup
+after 0.2 s and four times its recent lookups' latency, so a lookup costs at most four requests. The latest epoch of an idle group is known only to its leader.
+
+## Measurements
+
+MEASUREMENTS
