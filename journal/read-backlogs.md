@@ -48,4 +48,15 @@ after 0.2 s and four times its recent lookups' latency, so a lookup costs at mos
 
 ## Measurements
 
-MEASUREMENTS
+Development builds on four cores of a host with a load average of 140 to 680. Those cores were saturated, so that `unequal-racks` took 1.7 times its limit even with equal
+racks and without these hedges. Its times are therefore **no measure of the links**, and its target is not shown. Each entry is one run.
+
+| | without these hedges | with them |
+|---|---|---|
+| `slow_rack_delays_restart`, s; healthy 4 to 6 | 20 to 31 | 9.7 |
+| `unequal-racks`, same pool: s; link bytes per byte | 23.3; 1.22 | 20.0; 1.59 |
+| equal racks, same pool | 13.2; 1.11 | 13.8; 1.13 |
+| `unequal-racks`, whole job against the earlier build | 20.9; 1.12 | 22.9; 1.49 |
+| equal racks, the same | 18.1; 1.13 | 13.6; 1.15 |
+
+Equal racks thus fetch about 2% more. Where processors are the limit, hedges cost time as well: a backlog does not show that the readers' host is saturated.

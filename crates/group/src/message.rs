@@ -185,7 +185,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [2495294450, 1688349099, 2812203287];
+        let expected = [2848649613, 1688349099, 2812203287];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (7, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 

@@ -10,12 +10,7 @@ const fn is_ascending(durations: &[Duration]) -> bool {
 }
 
 // A client waits for a server.
-const _: () = assert!(is_ascending(&[
-    PROGRESS_INTERVAL,
-    PROGRESS_INTERVAL_MAX,
-    REPORT_TIMEOUT,
-    RECONNECT_TIMEOUT
-]));
+const _: () = assert!(is_ascending(&[PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX, REPORT_TIMEOUT, RECONNECT_TIMEOUT]));
 /// How often a connection that waits in an advancing queue is told so.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// With many waiting connections the interval grows up to this, so that the reports themselves load no link.
