@@ -28,7 +28,7 @@ that made 508 lookups a second gave the leader 314 a second, and cost it 11% of 
 bounds the relayed reads at 200 a second for any pool size. Under contention a lookup can wait that long on each level: two
 relays for 256 servers, three for 1,000. An idle relay first passes a [burst](rank-processes.md) at once.
 
-A relay that refuses, is silent for 0.5 s, or loses its position in a new map is bypassed. A server that lacks a map version
+A relay that refuses, is late, or changes its state in a new map is [bypassed](commit-rounds.md#the-relay). A server that lacks a map version
 asks the leader directly, because its own tree may contain the failed server. Connections to the leader and to relays now
 close after 5 s unless a call is in progress. In an idle pool of 200 the leader has 40 descriptors instead of 238. I
 expected its memory to fall too, and it did not: 3.4 MiB against 3.0, and 9.4 MiB with 1,000 servers.

@@ -28,8 +28,9 @@ Stripes share a few dozen holder lists, so a leader within the failure model ans
 are per stripe, and an erased disk has one for each of its stripes. The first design paged through them, which would have slowed every commit during
 a rebuild. The leader instead keeps the set of holders that any record names, and selects lists by that.
 
-The check follows the commit's last logged round, not beside it. That round needs every group's replicas, so it ends only once dead
-servers are marked down. It runs beside the verification of the candidate, and adds one unlogged request per group but no round trip.
+The check must account for the commit's last logged round. That round needs every group's replicas, so it ends only once dead
+servers are marked down. The check first followed it, which cost a round through all groups. It now [runs beside it](commit-rounds.md), and
+is repeated if the map has gained a failure by the end.
 
 Three servers are also absent for a moment during a pool's start or a short partition. Failing at once would abort checkpoints that
 are intact a second later, so the commit waits for its timeout first.
@@ -47,7 +48,7 @@ new leader has no records at all.
 | Only the command waits. | A commit would still miss three disks that were emptied during its checkpoint. |
 | The search names a map version from which its data dates. | Chosen. |
 
-A holder whose map entry is older than the attempt has run since it gave its receipts, so a commit need not wait for its first comparison.
+A holder whose process is older than the attempt has run since it gave its receipts, so a commit need not wait for its first comparison.
 Every other uncompared holder counts as possibly lost, and the leader answers `VerificationPending` if those could make a stripe unreadable.
 That takes three servers of one stripe. The command names version 0, and trusts none.
 
