@@ -27,7 +27,7 @@ mod substitutes;
 
 use std::sync::{Arc, OnceLock};
 
-use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, StripeId};
+use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerEntry, ServerId, StripeId};
 
 use crate::hash::{choose_index, hash_bytes, hash_words};
 pub use crate::holders::{FragmentState, HolderPlan, SubstitutePolicy};
@@ -113,6 +113,21 @@ impl Placement {
     pub fn new(map: Arc<PoolMap>) -> Self {
         let layouts = (0..map.parameters.group_count).map(|_| OnceLock::new()).collect();
         Self { map, table: OnceLock::new(), layouts }
+    }
+
+    /// Returns the placement under a later `map`. Most maps change only states, and keep the preference lists of all groups.
+    pub fn create_successor(&self, map: Arc<PoolMap>) -> Self {
+        let (old_map, successor) = (&self.map, Self::new(map));
+        fn describe_server(entry: &ServerEntry) -> (bool, &str) {
+            (entry.has_started(), &entry.fault_domain)
+        }
+        if let Some(table) = self.table.get()
+            && (old_map.parameters, &old_map.table) == (successor.map.parameters, &successor.map.table)
+            && old_map.servers.iter().map(describe_server).eq(successor.map.servers.iter().map(describe_server))
+        {
+            successor.table.get_or_init(|| table.clone());
+        }
+        successor
     }
 
     /// Returns the pool map.

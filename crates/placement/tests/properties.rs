@@ -334,3 +334,24 @@ fn the_arrays_of_a_container_share_few_groups_that_load_all_servers_equally() {
         "an extended pool uses all groups"
     );
 }
+
+#[test]
+fn a_successor_has_the_layouts_of_a_new_placement() {
+    let changes: [fn(&mut PoolMap); 7] = [
+        |map| map.servers[40].incarnation = Incarnation::default(),
+        |map| map.servers[3].state = ServerState::Down,
+        |map| map.servers[40].incarnation = Incarnation(1),
+        |map| map.servers[5].fault_domain = "rack-0".into(),
+        |map| map.change_table(&epochstore_placement::create_first_table(map)).unwrap(),
+        |map| map.servers[4].state = ServerState::Down,
+        |map| map.servers.push(map.servers[0].clone()),
+    ];
+    let mut map = create_map(40, 41, 10);
+    let mut placement = Placement::new(Arc::new(map.clone()));
+    for change in changes {
+        change(&mut map);
+        placement = placement.create_successor(Arc::new(map.clone()));
+        let layouts = (0..map.parameters.group_count).map(|group| placement.get_layout(GroupId(group)).clone());
+        assert_eq!(Vec::from_iter(layouts), common::compute_layouts(&map));
+    }
+}

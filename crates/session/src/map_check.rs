@@ -18,7 +18,7 @@ use std::time::Duration;
 use epochstore_protocol::{MAP_WAIT_TIMEOUT_MAX, MapVersion, PoolMap, Request, ServerEntry, ServerId};
 use epochstore_transport::Payload;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::Session;
 use crate::ids::draw_random_number;
@@ -38,7 +38,7 @@ const BACKUP_DELAY: Duration = Duration::from_millis(500);
 const BACKUP_TIMEOUT: Duration = MAP_WAIT_TIMEOUT_MAX.saturating_add(Duration::from_secs(2));
 /// How long the contact has to deliver a map that a refusal has named.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A request is checked at this interval for whether it is still needed. One refusal per interval causes a request.
+/// One refusal per interval causes a request.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -175,12 +175,19 @@ impl Session {
         let request = Request::GetMap { known_version, minimum_version: MapVersion(0) };
         let mut reply = self.shared.data_connections.main.send_request(&address, &request, Payload::new());
         let start_time = Instant::now();
-        while start_time.elapsed() < self.shared.options.timeout && self.shared.maps.get_version() == known_version {
-            match timeout(REQUEST_INTERVAL, &mut reply).await {
+        loop {
+            let event = self.shared.events.notified();
+            if !self.shared.watchdog.is_active()
+                || start_time.elapsed() >= self.shared.options.timeout
+                || self.shared.maps.get_version() != known_version
+            {
+                return;
+            }
+            tokio::select! {
+                biased;
                 // After an error, the operations that still wait cause another request.
-                Ok(Ok(reply)) => return drop(self.handle_map_reply(None, reply).await),
-                Err(_) if self.shared.watchdog.is_active() => {}
-                _ => return,
+                reply = &mut reply => return drop(async { self.handle_map_reply(None, reply?).await }.await),
+                () = event => {}
             }
         }
     }

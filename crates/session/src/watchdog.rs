@@ -253,6 +253,8 @@ impl Session {
             () = self.run_ticks() => self.end_map_watch(),
             never = self.run_backup_polls() => match never {},
         }
+        // This ends the map checks, which are no activity.
+        self.shared.events.notify_waiters();
     }
 
     async fn run_ticks(&self) {

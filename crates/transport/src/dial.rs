@@ -49,6 +49,7 @@ static RACE_BUDGET: Semaphore = Semaphore::const_new(2);
 /// The intervals are multiplied by the duration of the process's last handshake divided by this, if that is longer.
 const CALM_HANDSHAKE_MILLISECONDS: u64 = 50;
 static LAST_HANDSHAKE_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
+static HANDSHAKE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 pub(crate) fn has_small_packets(stream: &TcpStream) -> bool {
     SockRef::from(stream).tcp_mss().is_ok_and(|bytes| bytes <= SMALL_SEGMENT_BYTES)
@@ -57,6 +58,7 @@ pub(crate) fn has_small_packets(stream: &TcpStream) -> bool {
 /// Records how long it took to connect and authenticate.
 pub(crate) fn record_handshake(duration: Duration) {
     LAST_HANDSHAKE_MILLISECONDS.store(duration.as_millis() as u64, Ordering::Relaxed);
+    HANDSHAKE_COUNT.fetch_add(1, Ordering::Relaxed);
 }
 
 pub(crate) fn get_congestion_factor() -> u32 {
@@ -92,7 +94,8 @@ pub async fn is_connection_refused(address: &str) -> bool {
 /// Returns whether the path of `stream` works again, while the kernel still waits long for its next retransmission.
 pub(crate) async fn has_path_recovered(stream: &TcpStream) -> bool {
     let Some(address) = stream.peer_addr().ok().filter(|_| is_retransmission_late(stream)) else { return false };
-    let attempts = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_socket(address, PacketSize::Full));
+    let attempts =
+        race_attempts(&RACE_BUDGET, get_congestion_factor, || true, || connect_socket(address, PacketSize::Full));
     matches!(timeout(CONNECT_TIMEOUT, attempts).await, Ok(Ok(_))) && is_retransmission_late(stream)
 }
 
@@ -117,7 +120,12 @@ async fn connect_host(address: &str, host: &ResolvedHost, role: Role, size: Pack
 }
 
 async fn connect_stream(addresses: &[SocketAddr], role: Role, size: PacketSize) -> io::Result<TcpStream> {
-    let stream = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_any_address(addresses, size)).await?;
+    // If other servers answer, the cause is at this one, which the repeated attempts of all ranks would overload further.
+    let handshake_count = HANDSHAKE_COUNT.load(Ordering::Relaxed);
+    let is_repeated = || role == Role::Server || HANDSHAKE_COUNT.load(Ordering::Relaxed) == handshake_count;
+    let stream =
+        race_attempts(&RACE_BUDGET, get_congestion_factor, is_repeated, || connect_any_address(addresses, size))
+            .await?;
     if role == Role::Server
         && let Err(error) = SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))
     {
@@ -164,9 +172,11 @@ async fn connect_socket(address: SocketAddr, size: PacketSize) -> io::Result<Tcp
 }
 
 /// Returns the first result of any attempt. The first attempt is never abandoned, since it may be in a long queue.
+/// Attempts after the second need `is_repeated()`.
 async fn race_attempts<Attempt: Future>(
     budget: &Semaphore,
     get_factor: fn() -> u32,
+    is_repeated: impl Fn() -> bool,
     start_attempt: impl Fn() -> Attempt,
 ) -> Attempt::Output {
     let first_attempt = pin!(start_attempt());
@@ -174,10 +184,14 @@ async fn race_attempts<Attempt: Future>(
         let mut backoff = Backoff::new(ATTEMPT_INTERVAL_MIN, ATTEMPT_INTERVAL_MAX);
         sleep(ATTEMPT_INTERVAL_MIN).await;
         sleep(ATTEMPT_INTERVAL_MIN * (get_factor() - 1)).await;
-        let _permit = budget.acquire().await;
+        let permit = budget.acquire().await;
         loop {
             if let Ok(result) = timeout(backoff.take_mean_delay() * get_factor(), start_attempt()).await {
                 return result;
+            }
+            if !is_repeated() {
+                drop(permit);
+                return std::future::pending().await;
             }
         }
     };
@@ -203,9 +217,20 @@ mod tests {
             attempt_count.set(attempt_count.get() + 1);
             std::future::pending::<()>()
         };
-        let connects = futures::future::join_all((0..18).map(|_| race_attempts(&budget, || 1, start_attempt)));
+        let connects = futures::future::join_all((0..18).map(|_| race_attempts(&budget, || 1, || true, start_attempt)));
         timeout(Duration::from_millis(3500), connects).await.unwrap_err();
         assert_eq!(attempt_count.get(), 18 + 2 * 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_alone_is_late_gets_one_further_attempt() {
+        let (attempt_count, budget) = (Cell::new(0), Semaphore::new(1));
+        let start_attempt = || {
+            attempt_count.set(attempt_count.get() + 1);
+            std::future::pending::<()>()
+        };
+        timeout(CONNECT_TIMEOUT, race_attempts(&budget, || 1, || false, start_attempt)).await.unwrap_err();
+        assert_eq!(attempt_count.get(), 2);
     }
 
     #[tokio::test(start_paused = true)]
@@ -217,6 +242,7 @@ mod tests {
             race_attempts(
                 &Semaphore::new(1),
                 || 1,
+                || true,
                 || {
                     let is_successful = attempt_count.replace(attempt_count.get() + 1) == successful_index;
                     sleep(Duration::from_millis(if is_successful { latency } else { 60_000 }))

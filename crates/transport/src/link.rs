@@ -84,6 +84,10 @@ impl Link {
         }
     }
 
+    pub(crate) fn record_late_answer(&self, delay: Duration) {
+        self.probe_policy.lock().record_late_answer(Instant::now(), delay);
+    }
+
     pub(crate) fn has_announcements(&self, flow_id: u64) -> bool {
         self.ingress.update_schedule(|schedule, _| schedule.has_transfers(flow_id))
     }

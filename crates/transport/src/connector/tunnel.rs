@@ -2,6 +2,9 @@
 //!
 //! The *proxy* only copies bytes, so the destination authenticates and authorizes the client as usual.
 //!
+//! A server that is late for everybody must not get the tunnels of all its clients too. So none is tried while the direct
+//! connect advances or has no request, and each that fails delays the next for longer.
+//!
 //! A link that drops only large packets passes every handshake. So after a silent connection, the next one counts as open only
 //! once it has passed a large echo. If no tunnel passes it either, the fault is at one end, and a direct connection with
 //! small packets is tried.
@@ -26,6 +29,10 @@ const CONGESTION_FACTOR_MAX: u32 = 3;
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Precedes each attempt beside a direct connect, so that a link that has recovered is preferred.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
+/// A server that the map calls slow gets a tunnel only after this long without a byte, which precedes `RECONNECT_TIMEOUT`.
+const SLOW_SERVER_DELAY: Duration = Duration::from_secs(9);
+/// The delay after a failed attempt starts at [`ATTEMPT_DELAY`], and doubles up to this.
+const FAILURE_DELAY_MAX: Duration = Duration::from_secs(8);
 /// The bound of a session's concurrent attempts. If more connects are late, the cause is congestion.
 const ATTEMPT_COUNT_MAX: usize = 2;
 /// For this long after only small packets have reached a server, all new connections have them.
@@ -33,10 +40,18 @@ const SMALL_PACKET_DURATION: Duration = Duration::from_secs(600);
 /// A slower handshake shows congestion, which explains the silence, and to which an echo would add.
 const ECHO_HANDSHAKE_DURATION_MAX: Duration = Duration::from_millis(500);
 
+/// The connects to one server since the last direct one that succeeded.
+struct ConnectHistory {
+    /// That of the server's entry at `start_time`.
+    changed_version: MapVersion,
+    start_time: Instant,
+    /// When the last tunnel failed, and the delay that follows.
+    failure: Option<(Instant, Duration)>,
+}
+
 pub(super) struct TunnelRoutes {
     pub map: watch::Sender<Option<Arc<PoolMap>>>,
-    /// When the first direct connect since the last successful one began, and the server's `changed_version` then.
-    connect_times: Mutex<HashMap<ServerId, (MapVersion, Instant)>>,
+    connects: Mutex<HashMap<ServerId, ConnectHistory>>,
     /// The addresses whose direct link has not been tested since a silent connection was closed.
     suspected_addresses: Mutex<HashSet<String>>,
     /// When only small packets last reached a server.
@@ -49,7 +64,7 @@ impl Default for TunnelRoutes {
     fn default() -> Self {
         Self {
             map: watch::Sender::default(),
-            connect_times: Mutex::default(),
+            connects: Mutex::default(),
             suspected_addresses: Mutex::default(),
             small_packet_time: Mutex::default(),
             small_packets_needed: Notify::new(),
@@ -82,12 +97,30 @@ impl TunnelRoutes {
     fn begin_connect(&self, address: &str) -> Option<(ServerId, Instant)> {
         let map = self.map.borrow().clone()?;
         let (server, entry) = map.find_server(address)?;
-        let (mut connect_times, current) = (self.connect_times.lock(), (entry.changed_version, Instant::now()));
-        let first = connect_times.entry(server).or_insert(current);
-        if first.0 != current.0 {
-            *first = current;
+        let create_history =
+            || ConnectHistory { changed_version: entry.changed_version, start_time: Instant::now(), failure: None };
+        let mut connects = self.connects.lock();
+        let history = connects.entry(server).or_insert_with(create_history);
+        if history.changed_version != entry.changed_version {
+            *history = create_history();
         }
-        Some((server, first.1 + scale_for_congestion(TUNNEL_DELAY)))
+        Some((server, history.start_time + scale_for_congestion(TUNNEL_DELAY)))
+    }
+
+    fn record_attempt(&self, server: ServerId, is_successful: bool) {
+        if let Some(history) = self.connects.lock().get_mut(&server) {
+            let delay = history.failure.map_or(ATTEMPT_DELAY, |(_, delay)| FAILURE_DELAY_MAX.min(2 * delay));
+            history.failure = (!is_successful).then(|| (Instant::now(), delay));
+        }
+    }
+
+    fn is_attempt_due(&self, server: ServerId) -> bool {
+        let failure = self.connects.lock().get(&server).and_then(|history| history.failure);
+        failure.is_none_or(|(time, delay)| time.elapsed() >= delay)
+    }
+
+    fn is_server_slow(&self, server: ServerId) -> bool {
+        self.map.borrow().as_ref().and_then(|map| map.get_server(server)).is_some_and(|entry| entry.state.is_slow())
     }
 
     /// Returns a random proxy, unless the pool does not reach `server` either.
@@ -132,10 +165,14 @@ impl ConnectionTask {
         let direct = async { Ok((self.open_stream(None, size).await?, None)) };
         let route = (!self.dialer.is_any_server_accepted).then(|| routes.begin_connect(&self.connection.address));
         let Some((server, tunnel_time)) = route.flatten() else { return direct.await };
+        let start_time = Instant::now();
         let repeat_attempts = async {
             sleep_until(tunnel_time).await;
             loop {
                 sleep(ATTEMPT_DELAY).await;
+                if !self.is_tunnel_needed(server, start_time) && !routes.are_small_packets_needed() {
+                    continue;
+                }
                 // Another connection can meanwhile find that small packets pass, which ends the wait for a permit.
                 tokio::select! {
                     biased;
@@ -159,18 +196,29 @@ impl ConnectionTask {
             Err(error @ Error::Io(_)) if Instant::now() >= tunnel_time => {
                 Box::pin(self.open_tunnel(server)).await.ok_or(error)
             }
-            result => result.inspect(|_| _ = routes.connect_times.lock().remove(&server)),
+            result => result.inspect(|_| _ = routes.connects.lock().remove(&server)),
         }
+    }
+
+    /// Returns whether a request waits for the direct connect of `start_time`, and that has not advanced recently.
+    fn is_tunnel_needed(&self, server: ServerId, start_time: Instant) -> bool {
+        let routes = &self.dialer.siblings.tunnel_routes;
+        let Some(silence) = self.connection.get_unresponsive_time() else { return false };
+        let silence_min = match routes.is_server_slow(server) {
+            true => SLOW_SERVER_DELAY,
+            false => scale_for_congestion(TUNNEL_DELAY).min(start_time.elapsed().saturating_sub(ATTEMPT_DELAY)),
+        };
+        silence >= silence_min && routes.is_attempt_due(server)
     }
 
     async fn open_tunnel(&self, server: ServerId) -> Option<(TcpStream, Option<ServerId>)> {
         let routes = &self.dialer.siblings.tunnel_routes;
         let _permit = routes.attempts.acquire().await;
-        let (proxy, address) = routes.choose_proxy(server)?;
-        let stream = timeout(scale_for_congestion(TUNNEL_TIMEOUT), self.open_stream(Some(&address), PacketSize::Full))
-            .await
-            .ok()?
-            .ok()?;
+        let (proxy, address) = routes.is_attempt_due(server).then(|| routes.choose_proxy(server))??;
+        let open = self.open_stream(Some(&address), PacketSize::Full);
+        let stream = timeout(scale_for_congestion(TUNNEL_TIMEOUT), open).await.ok().and_then(Result::ok);
+        routes.record_attempt(server, stream.is_some());
+        let stream = stream?;
         tracing::warn!(%server, %proxy, "this host cannot connect to a server, and reaches it through another");
         Some((stream, Some(proxy)))
     }

@@ -92,6 +92,9 @@ async fn probe_peer(channel: &Arc<ReplyChannel>, stream: &TcpStream, is_sample: 
         channel.set_suspended(true);
         answer.await;
         channel.set_suspended(false);
+        if count_received_packets(stream) != packet_count {
+            channel.link.record_late_answer(probe_time.elapsed());
+        }
     }
     Ok(())
 }

@@ -38,6 +38,7 @@ const HELD_FETCH_BYTES: u32 = 54_321;
 struct TestService {
     advertised_address: std::sync::OnceLock<String>,
     reachable_address: std::sync::OnceLock<String>,
+    tunnel_count: Mutex<usize>,
     link: std::sync::OnceLock<Arc<crate::Link>>,
     requests: Mutex<Vec<Request>>,
     responders: Mutex<Vec<Responder>>,
@@ -82,6 +83,7 @@ impl Service for TestService {
     }
 
     fn is_reachable_server(&self, address: &str) -> bool {
+        *self.tunnel_count.lock() += 1;
         self.reachable_address.get().is_some_and(|reachable| reachable == address)
     }
 
