@@ -11,6 +11,7 @@ processes react to each failure at the same moment.
 **One watchdog, and time that stops with the process.** A timer per fragment would be 295,000 timers per GiB of 64 KiB
 pieces. One task ticks every 200 ms while any operation is active. Timeouts are measured by adding up its ticks, each
 capped at 500 ms, so a process that resumes after minutes has lost at most half a second of its timeouts.
+The ticks have since [become rarer](waiting-ranks.md).
 
 **A timeout bounds silence, not latency.** A fragment request fails only if its server has answered nothing for the
 timeout. A queued stripe fails only if the whole session has had no successful reply for that long. The timeout of a retry
