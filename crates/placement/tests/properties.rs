@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use common::{compute_regular_layouts, create_map};
+use common::{compute_layouts, compute_regular_layouts, create_map};
 use epochstore_placement::{GroupLayout, Placement, get_array_spread, locate_chunk, make_array_object};
 use epochstore_protocol::{
     ContainerId, Generation, GroupId, Incarnation, ObjectId, PoolMap, ServerId, ServerState, StripeId,
@@ -227,11 +227,11 @@ fn layouts_do_not_depend_on_the_maps_that_the_process_has_seen() {
     }
     let maps = [&maps[..], &[starting_map]].concat();
     for map in &maps {
-        compute_regular_layouts(&create_map(5, 6, 0));
-        let expected = compute_regular_layouts(map);
+        compute_layouts(&create_map(5, 6, 0));
+        let expected = compute_layouts(map);
         for previous_map in &maps {
-            compute_regular_layouts(previous_map);
-            assert!(compute_regular_layouts(map) == expected);
+            compute_layouts(previous_map);
+            assert!(compute_layouts(map) == expected);
         }
     }
 }
