@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use crate::Session;
 use crate::retry::{Retrier, is_ambiguous};
 use crate::timeout::limit_deduction;
-use crate::watchdog::LAG_TIMEOUT;
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);
@@ -342,37 +341,6 @@ impl Session {
             Response::Pool(PoolReply::Ticket(ticket)) => Ok(ticket),
             response => Err(make_unexpected_reply_error("a request for a ticket", &response)),
         }))
-    }
-
-    async fn call_contact(&self, address: &str, request: &Request) -> Result<Result<Reply>, TimedOut> {
-        let shared = &*self.shared;
-        let (send_time, start_time) = (shared.watchdog.get_active_time(), Instant::now());
-        shared.watchdog.record_request();
-        let mut reply = shared.control_connector.send_request(address, request, Payload::new());
-        let mut is_contact_checked = false;
-        loop {
-            tokio::select! {
-                biased;
-                reply = &mut reply => return Ok(reply),
-                () = shared.events.notified() => {}
-            }
-            let timeout = shared.options.timeout;
-            let wait_duration = shared.watchdog.get_active_time().saturating_sub(send_time);
-            // A map that marks the contact down ends this request.
-            shared.watchdog.map_check.record_wait(wait_duration);
-            // The contact queues a burst of updates, so the verdicts on earlier ones are progress.
-            let verdict_age = self.get_active_time().saturating_sub(*shared.watchdog.pool_verdict_time.lock());
-            if wait_duration.min(verdict_age) > timeout {
-                return Err(TimedOut(format!("the pool service did not answer through {address} within {timeout:?}")));
-            }
-            // A map poll tells a slow pool service from a paused contact, and disconnects the latter.
-            if start_time.elapsed() >= LAG_TIMEOUT {
-                if !std::mem::replace(&mut is_contact_checked, true) {
-                    self.request_map(MapVersion(0));
-                }
-                self.watch_map();
-            }
-        }
     }
 }
 

@@ -19,6 +19,7 @@ mod budget;
 mod call;
 mod clock;
 mod connections;
+mod contact;
 mod fetches;
 mod gather;
 mod hedge;

@@ -77,7 +77,7 @@ impl RetrySchedule {
     }
 }
 
-fn is_transient(error: &Error) -> bool {
+pub(crate) fn is_transient(error: &Error) -> bool {
     matches!(
         error,
         Error::StaleMap { .. }

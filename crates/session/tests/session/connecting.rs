@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::{
-    Error, GroupId, GroupRequest, MAP_WAIT_TIMEOUT, MapVersion, PoolReply, PoolRequest, Role, ServerId,
+    Error, GroupId, GroupRequest, MAP_WAIT_TIMEOUT, MapVersion, PoolReply, PoolRequest, Role, ServerId, ServerState,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::{Credential, PoolFile};
@@ -68,6 +68,35 @@ async fn pool_requests_leave_a_paused_contact() {
     pool.pause_server(ServerId(0));
     pool.pause_server(ServerId(1));
     assert_eq!(session.call_pool(PoolRequest::ListContainers).await, Ok(PoolReply::Done));
+}
+
+/// Returns a session whose contact, server 0, answers only requests for maps.
+async fn connect_to_late_contact(pool: &MockPool) -> Session {
+    pool.lock_state().is_detection_enabled = false;
+    let pool_file = PoolFile { servers: vec![pool.pool_file.servers[0].clone(); 5], ..pool.pool_file.clone() };
+    let session = Session::connect(pool_file, SessionOptions::default()).await.unwrap();
+    pool.lock_state().late_contact = Some(ServerId(0));
+    session
+}
+
+#[tokio::test]
+async fn a_lookup_is_answered_beside_a_late_contact() {
+    let pool = MockPool::start(5);
+    let session = connect_to_late_contact(&pool).await;
+    assert_eq!(session.call_pool(PoolRequest::ListContainers).await, Ok(PoolReply::Done));
+}
+
+#[tokio::test]
+async fn an_update_leaves_a_late_contact_that_is_marked_slow() {
+    let pool = MockPool::start(5);
+    let session = connect_to_late_contact(&pool).await;
+    let update = PoolRequest::RevokeCredential(pool.root_credential.claims.id);
+    let mark_slow = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        pool.lock_state().change_server(ServerId(0), |entry| entry.state = ServerState::Slow);
+    };
+    let (reply, ()) = tokio::join!(session.call_pool(update), mark_slow);
+    assert_eq!(reply, Ok(PoolReply::Done));
 }
 
 #[tokio::test]

@@ -84,6 +84,8 @@ pub struct PoolState {
     pub unserved_group: Option<GroupId>,
     /// Every request for a ticket fails after a delay.
     pub is_pool_service_overloaded: bool,
+    /// It answers no pool service request, but all others.
+    pub late_contact: Option<ServerId>,
     pub is_credential_revoked: bool,
     pub unreachable_reports: Vec<(ServerId, bool)>,
     pub bad_fragment_reports: Vec<FragmentId>,
@@ -318,6 +320,14 @@ impl Service for MockServer {
         {
             std::future::pending::<()>().await;
         }
+        if matches!(request, Request::Pool(_) | Request::PoolUpdate(..))
+            && self.state.lock().late_contact == Some(self.server)
+        {
+            return drop(tokio::spawn(async move {
+                let _responder = responder;
+                std::future::pending::<()>().await;
+            }));
+        }
         if let Request::WaitForMap { known_version, timeout } = request {
             let (server, state, start_time) = (self.server, self.state.clone(), tokio::time::Instant::now());
             let mut is_paused = self.is_paused.clone();
@@ -416,6 +426,7 @@ impl MockPool {
             fence: Generation(0),
             is_detection_enabled: true,
             isolated_contact: None,
+            late_contact: None,
             minority: None,
             unserved_group: None,
             is_pool_service_overloaded: false,
