@@ -20,10 +20,12 @@ const COMMON_CAUSE_FRACTION_DIVISOR: usize = 8;
 const COMMON_CAUSE_WINDOW: Duration = Duration::from_secs(30);
 /// That applies only while at most one in this many servers is then slow.
 const SLOW_FRACTION_DIVISOR: usize = 3;
-/// The interval between versions that mark servers doubles from the minimum to the maximum. Under congestion,
-/// the servers' own reports wait for the maximum: unlike a verdict on lateness, they have no prompt witnesses.
+/// The interval between versions that mark servers doubles from the minimum to the maximum. Under congestion, the servers'
+/// own reports wait for the maximum: unlike a verdict on lateness, they have no prompt witnesses.
 const MARK_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const MARK_INTERVAL_MAX: Duration = Duration::from_secs(8);
+/// A late index replica delays every commit of its groups, so it waits no longer than this.
+const LATE_MARK_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// The interval is the minimum again after this long without such a version.
 const MARK_INTERVAL_LIFETIME: Duration = Duration::from_secs(30);
 /// A late server may be prompt only because it has no load. It stays slow for a time that grows with each relapse.
@@ -42,7 +44,7 @@ const SIBLING_RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SlowReason {
     Late,
-    /// The server has measured it, and tests its own recovery.
+    /// The server has measured it.
     Reported(SlowCause),
     /// Other servers of its unit have reported a cause that it probably shares.
     Sibling,
@@ -53,6 +55,11 @@ impl SlowReason {
     fn can_be_common(self) -> bool {
         use SlowCause::{PacketLoss, ReceiveRate, ResponseDelay, SendRate};
         matches!(self, Self::Late | Self::Reported(ReceiveRate | SendRate | PacketLoss | ResponseDelay))
+    }
+
+    /// Returns whether a test without the clients' load shows a recovery. A starved host passes those of its link and delay.
+    fn is_test_reliable(self) -> bool {
+        self == Self::Reported(SlowCause::PacketLoss) || matches!(self, Self::Reported(_)) && !self.can_be_common()
     }
 
     /// A full member stops all writes, so it waits for nothing.
@@ -171,10 +178,17 @@ impl SpeedPolicy {
     pub fn take_marks(&mut self, context: PolicyContext) -> Vec<SlowMark> {
         let PolicyContext { now, map, .. } = context;
         self.retain_current_requests(now, map);
-        let is_due = self.last_mark.is_none_or(|(time, interval)| now >= time + interval);
-        let is_report_due =
-            !context.is_congested || self.last_mark.is_none_or(|(time, _)| now >= time + MARK_INTERVAL_MAX);
-        let mut marks = self.choose_marks(context, is_due);
+        let is_due = |reason: SlowReason| {
+            self.last_mark.is_none_or(|(time, interval)| match reason {
+                SlowReason::Late => now >= time + interval.min(LATE_MARK_INTERVAL_MAX),
+                _ if context.is_congested => reason.is_urgent() || now >= time + MARK_INTERVAL_MAX,
+                _ => reason.is_urgent() || now >= time + interval,
+            })
+        };
+        if !self.requests.values().filter_map(|request| request.reason).any(is_due) {
+            return Vec::new();
+        }
+        let mut marks = self.choose_marks(context);
         let is_complete = |(mark, reason): &(SlowMark, SlowReason)| {
             let is_expired = |request: &Request| now >= request.first_time + SIBLING_REPORT_TIMEOUT;
             let is_marked = |&sibling: &ServerId| map.is_slow(sibling) || marks.iter().any(|it| it.0.server == sibling);
@@ -182,8 +196,7 @@ impl SpeedPolicy {
                 || self.requests.get(&mark.server).is_some_and(is_expired)
                 || context.units.list_siblings(map, mark.server).iter().all(is_marked)
         };
-        let is_cause = |reason: SlowReason| is_report_due || reason == SlowReason::Late || reason.is_urgent();
-        if !marks.iter().any(|mark| is_cause(mark.1) && is_complete(mark)) {
+        if !marks.iter().any(|mark| is_due(mark.1) && is_complete(mark)) {
             marks.clear();
         }
         for &(mark, reason) in &marks {
@@ -197,13 +210,10 @@ impl SpeedPolicy {
         marks.into_iter().map(|(mark, _)| mark).collect()
     }
 
-    fn choose_marks(&self, context: PolicyContext, is_due: bool) -> Vec<(SlowMark, SlowReason)> {
+    fn choose_marks(&self, context: PolicyContext) -> Vec<(SlowMark, SlowReason)> {
         let PolicyContext { now, map, units, .. } = context;
         let requests = self.requests.iter().filter_map(|(&server, request)| Some((server, request.reason?)));
-        let requests = Vec::from_iter(requests.filter(|(_, reason)| is_due || reason.is_urgent()));
-        if requests.is_empty() {
-            return Vec::new();
-        }
+        let requests = Vec::from_iter(requests);
         let late_servers = Vec::from_iter(requests.iter().filter(|it| it.1 == SlowReason::Late).map(|it| it.0));
         let (mut next_map, mut marks) = (map.clone(), BTreeMap::new());
         for (server, state) in choose_late_states(map, units, &late_servers, context.unused_servers) {
@@ -299,7 +309,7 @@ impl SpeedPolicy {
             let request = self.requests.get(&server).filter(|request| request.reason.is_none())?;
             let period = self.find_open_period(map, server).filter(|it| !it.reason.is_urgent() && !is_excess);
             let Some(period) = period else { return Some(request.first_time) };
-            let has_own_test = matches!(period.reason, SlowReason::Reported(_));
+            let has_own_test = period.reason.is_test_reliable();
             let hold_end = period.start_time + if has_own_test { Duration::ZERO } else { period.hold_duration };
             let idle_time = (now + IDLE_DURATION_MIN).saturating_sub(idle_duration);
             let ready_time = request.first_time.max(hold_end).max(idle_time.min(period.start_time + BUSY_POOL_TIMEOUT));

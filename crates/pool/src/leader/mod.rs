@@ -62,6 +62,8 @@ pub(crate) struct Leader {
     suspects: Mutex<SuspectTable>,
     /// Held from the checks of an administrator's change of the map until its commit.
     exclusion_lock: tokio::sync::Mutex<()>,
+    /// Held while voters are being marked as lagging.
+    lagging_lock: tokio::sync::Mutex<()>,
     speed_policy: Mutex<SpeedPolicy>,
     /// Signalled after `speed_policy` has recorded a request.
     speed_requested: Notify,
@@ -100,6 +102,7 @@ impl Leader {
             changes,
             suspects: Mutex::default(),
             exclusion_lock: tokio::sync::Mutex::default(),
+            lagging_lock: tokio::sync::Mutex::default(),
             speed_policy: Mutex::default(),
             speed_requested: Notify::new(),
             horizons: horizons::HorizonQueue::default(),

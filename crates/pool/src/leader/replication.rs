@@ -18,13 +18,15 @@ use crate::raft::{LogId, Operation, convert_raft_error};
 /// A voter that lacks a committed change for this long is marked as lagging. A silent server is marked down sooner.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 const _: () = assert!(2 * REPLICATION_TIMEOUT.as_millis() < LEADER_TIMEOUT.as_millis());
+/// The same for a slow voter, which would otherwise delay every change until it is replaced.
+const SLOW_REPLICATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// The mark is removed once a voter has the entries that were committed this long ago.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Leader {
     /// Returns once each voter has the committed entry `log_id`, or is marked.
     pub(super) async fn wait_for_replication(&self, log_id: LogId) -> Result<()> {
-        let deadline = Instant::now() + REPLICATION_TIMEOUT;
+        let start_time = Instant::now();
         let mut metrics = self.raft.metrics();
         loop {
             let (map, lagging_voters) = (self.get_map()?, self.get_lagging_voters());
@@ -32,9 +34,18 @@ impl Leader {
             servers.retain(|server| {
                 !lagging_voters.contains(server) && map.get_server(*server).is_some_and(|entry| entry.is_reachable())
             });
+            let is_avoided = |server: &ServerId| map.is_slow(*server) && !map.is_in_maintenance(*server);
+            let is_any_fast = !servers.iter().all(is_avoided);
+            let deadline = start_time + if is_any_fast { REPLICATION_TIMEOUT } else { SLOW_REPLICATION_TIMEOUT };
             if servers.is_empty() {
                 return Ok(());
             } else if Instant::now() >= deadline {
+                // Hundreds of changes can wait for the same voter, and one mark serves them all.
+                let _exclusive = self.lagging_lock.lock().await;
+                let servers = &servers - &self.get_lagging_voters();
+                if servers.is_empty() {
+                    return Ok(());
+                }
                 tracing::warn!(?servers, "marking pool service voters as lagging");
                 return self.commit_on_quorum(Operation::MarkVoters { servers, is_lagging: true }).await.map(drop);
             }

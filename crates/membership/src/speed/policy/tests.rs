@@ -112,6 +112,16 @@ fn return_waits_for_an_idle_pool_up_to_a_timeout() {
 }
 
 #[test]
+fn reported_cause_has_a_hold_unless_its_test_is_reliable() {
+    for (cause, expected_seconds) in [(SlowCause::WriteRate, 0), (SlowCause::ResponseDelay, 14)] {
+        let mut leader = Leader { causes: [(1, cause)].into(), ..Leader::new() };
+        leader.run_for(1);
+        leader.causes.clear();
+        assert_eq!(leader.run_for(30), [(expected_seconds, ServerState::Recovered, vec![1])], "cause={cause:?}");
+    }
+}
+
+#[test]
 fn siblings_return_without_the_servers_that_remain_slow() {
     let mut leader = Leader::new();
     leader.causes.extend([(1, SlowCause::SendRate), (13, SlowCause::SendRate)]);
