@@ -14,6 +14,8 @@ use crate::{ANSWER_DELAY_MAX, DelayTable, FailureKind, ProbeContext, ProbeStep, 
 const RELAY_COUNT: usize = 3;
 /// Indirect pings accompany one in this many direct ones.
 const PING_COUNT_PER_RELAY_ROUND: usize = 3;
+/// They start after one in this many parts of the timeout, within which a suspect with a known delay answers.
+const INDIRECT_START_DIVISOR: u32 = 3;
 /// With fewer answers from the relays themselves, it is this server that is cut off, and it reports nobody. With fewer
 /// answers through them, the suspect may be slow instead of `Unreachable`.
 const RELAY_ANSWER_COUNT_MIN: u32 = 4;
@@ -51,11 +53,14 @@ impl Investigation {
         rng: &mut impl Rng,
     ) -> Self {
         let reachable = map.iter_servers().filter(|(_, entry)| entry.is_reachable()).map(|(server, _)| server);
-        let relays = reachable.filter(|server| ![own_server, suspect].contains(server));
+        let mut relays = Vec::from_iter(reachable.filter(|server| ![own_server, suspect].contains(server)));
+        if relays.iter().filter(|&&relay| !map.is_slow(relay)).count() >= RELAY_COUNT {
+            relays.retain(|&relay| !map.is_slow(relay));
+        }
         Self {
             own_server,
             suspect,
-            relays: relays.choose_multiple(rng, RELAY_COUNT),
+            relays: relays.into_iter().choose_multiple(rng, RELAY_COUNT),
             start_time: now,
             prior_unresponsive_time,
             timer: PingTimer::default(),
@@ -104,7 +109,9 @@ impl Investigation {
             context.send_ping(SUSPECT_PROBE_INDEX, suspect, None);
             if (round_index + 1).is_multiple_of(PING_COUNT_PER_RELAY_ROUND) {
                 for &relay in &self.relays {
-                    context.send_ping(INDIRECT_PROBE_INDEX, suspect, Some(relay));
+                    if unresponsive_time >= timeout / INDIRECT_START_DIVISOR {
+                        context.send_ping(INDIRECT_PROBE_INDEX, suspect, Some(relay));
+                    }
                     context.send_ping(CONTROL_PROBE_INDEX, relay, None);
                     self.control_ping_count += 1;
                 }

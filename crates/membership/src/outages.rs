@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochstore_protocol::{MapVersion, PoolMap, ServerId};
+use epochstore_protocol::{MapVersion, PoolMap, ServerEntry, ServerId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +123,11 @@ pub struct OutageMonitor {
     report_time: Option<Duration>,
 }
 
+/// A slow peer may be late or lossy, and would keep the rounds running at their full size.
+fn is_prompt(entry: &ServerEntry) -> bool {
+    entry.is_reachable() && !entry.state.is_slow()
+}
+
 impl OutageMonitor {
     /// Notes that a probe of the failure detector is late. The owner then calls [`Self::poll_round`], unless it is due to.
     pub fn record_late_probe(&mut self) {
@@ -175,7 +180,7 @@ impl OutageMonitor {
         if is_needed
             && (is_first_round || choice_version != map.version || has_recent_loss && choice_time + PEER_LIFETIME < now)
         {
-            let candidates = map.iter_servers().filter(|(_, entry)| entry.is_reachable()).map(|(peer, _)| peer);
+            let candidates = map.iter_servers().filter(|(_, entry)| is_prompt(entry)).map(|(peer, _)| peer);
             self.replace_peers(units.choose_outside_peers(server, candidates, PEER_COUNT, rng), map, has_recent_loss);
             self.peer_choice = (map.version, now);
         }
@@ -241,7 +246,7 @@ impl OutageMonitor {
         let is_long_outage = self.count_lost_rounds() >= LONG_OUTAGE_ROUND_COUNT;
         let is_retained = |index: usize, peer: ServerId| {
             let is_answering = if recent_answers == 0 { !is_long_outage } else { recent_answers & 1 << index != 0 };
-            map.get_server(peer).is_some_and(|entry| entry.is_reachable()) && (is_answering || !has_recent_loss)
+            map.get_server(peer).is_some_and(is_prompt) && (is_answering || !has_recent_loss)
         };
         let previous = std::mem::take(&mut self.peers);
         let mut replacements = candidates.iter().filter(|peer| !previous.contains(peer)).chain(&candidates).cycle();

@@ -207,10 +207,9 @@ impl PeerComparator {
         if is_received { &mut self.receive.probing_bytes } else { &mut self.send.probing_bytes }
     }
 
-    /// Returns whether a probing load is worth its traffic. In a congested pool, it must be all that the evidence lacks.
-    pub fn is_link_test_allowed(&self, cause: SlowCause) -> bool {
-        !self.congestion.is_congested()
-            || self.suspicions.get(&(None, cause)).is_some_and(|&(fraction, _)| fraction >= 1.0)
+    /// Returns whether the link's suspicion of `cause` has lasted long enough for evidence.
+    pub fn has_lasted(&self, cause: SlowCause) -> bool {
+        self.suspicions.get(&(None, cause)).is_some_and(|&(fraction, _)| fraction >= 1.0)
     }
 
     pub fn iter_suspected_causes(&self) -> impl Iterator<Item = SlowCause> {

@@ -28,8 +28,12 @@ pub use self::states::choose_next_state;
 pub const SAMPLE_INTERVALS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(80)];
 /// For how long a server keeps probing after its last load.
 const ACTIVITY_DURATION: Duration = Duration::from_secs(2);
-/// Bounds the traffic that suspicions cause.
-const LINK_TEST_INTERVAL: Duration = Duration::from_millis(1200);
+/// The interval between probing loads doubles from the minimum to the maximum while they yield no evidence.
+const LINK_TEST_INTERVAL_MIN: Duration = Duration::from_millis(1200);
+const LINK_TEST_INTERVAL_MAX: Duration = Duration::from_secs(10);
+/// Suspicions get the full rate of probes for this long, and then for one in `SUSPICION_RECOVERY_FACTOR` parts of the time.
+const SUSPICION_DURATION_MAX: Duration = Duration::from_millis(1500);
+const SUSPICION_RECOVERY_FACTOR: u32 = 10;
 
 /// The totals of a server's link and devices.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -60,6 +64,12 @@ pub struct SpeedState {
     loss_test_deadline: Duration,
     /// The earliest time at which a suspicion starts another probing load.
     link_test_time: Duration,
+    /// The interval that precedes `link_test_time`.
+    link_test_interval: Duration,
+    /// The recent time with the full rate of probes for a suspicion.
+    suspicion_duration: Duration,
+    /// Whether the map has this server as slow, so that evidence would change nothing.
+    pub is_marked_slow: bool,
 }
 
 /// How many peers get a batch of how many probes.
@@ -69,18 +79,22 @@ pub struct ProbePlan {
     pub peer_count: usize,
     /// The count of probes for each.
     pub batch_length: u8,
+    /// Whether the peers measure themselves too, even without load.
+    pub has_suspicion: bool,
 }
 
 impl ProbePlan {
     /// No probes.
-    pub const IDLE: Self = Self { peer_count: 0, batch_length: 0 };
-    const LOADED: Self = Self { peer_count: 1, batch_length: 4 };
-    const SUSPICION: Self = Self { peer_count: 3, batch_length: 3 };
-    const LOSS_TEST: Self = Self { peer_count: 8, batch_length: 6 };
+    pub const IDLE: Self = Self { peer_count: 0, batch_length: 0, has_suspicion: false };
+    const LOADED: Self = Self { peer_count: 1, batch_length: 3, has_suspicion: false };
+    /// Keeps just enough summaries current for a comparison.
+    const LASTING_SUSPICION: Self = Self { peer_count: 2, batch_length: 3, has_suspicion: true };
+    const SUSPICION: Self = Self { peer_count: 3, batch_length: 3, has_suspicion: true };
+    const LOSS_TEST: Self = Self { peer_count: 8, batch_length: 6, has_suspicion: true };
 
-    /// Returns whether the probes test a suspicion.
-    pub fn has_suspicion(self) -> bool {
-        self.peer_count > Self::LOADED.peer_count
+    /// Returns the mean time until the next sample.
+    pub fn get_interval(self) -> Duration {
+        SAMPLE_INTERVALS[usize::from(self.peer_count >= Self::SUSPICION.peer_count)]
     }
 }
 
@@ -104,33 +118,61 @@ impl SpeedState {
         findings.retain(|&(device_index, evidence)| {
             !self.evidence.contains_key(&device_index) && self.evidence.insert(device_index, evidence).is_none()
         });
+        let previous_time = std::mem::replace(&mut self.sample_time, now);
+        (self.choose_plan(now, previous_time), findings)
+    }
+
+    fn choose_plan(&mut self, now: Duration, previous_time: Duration) -> ProbePlan {
+        let comparator = &self.comparator;
+        let (has_verdict, is_congested) = (self.has_verdict(), comparator.congestion.is_congested());
+        self.suspicion_duration =
+            self.suspicion_duration.saturating_sub((now - previous_time) / SUSPICION_RECOVERY_FACTOR);
+        let has_full_rate = !is_congested && self.suspicion_duration < SUSPICION_DURATION_MAX;
+        let has_loss = comparator.iter_suspected_causes().any(|cause| cause == SlowCause::PacketLoss);
         let is_loss_suspected =
-            self.comparator.batches.has_partial_batch(std::mem::replace(&mut self.sample_time, now))
-                || self.comparator.iter_suspected_causes().any(|cause| cause == SlowCause::PacketLoss);
-        let is_test_useful = !self.evidence.contains_key(&None) && !self.comparator.congestion.is_congested();
-        let plan = if now < self.loss_test_deadline || is_loss_suspected && is_test_useful {
+            has_loss && !is_congested || has_full_rate && comparator.batches.has_partial_batch(previous_time);
+        let has_suspicion = comparator.iter_suspected_causes().next().is_some();
+        let plan = if now < self.loss_test_deadline || is_loss_suspected && !has_verdict {
             ProbePlan::LOSS_TEST
         } else if now >= self.activity_deadline {
             ProbePlan::IDLE
-        } else if self.comparator.iter_suspected_causes().next().is_some() || self.comparator.find_low_rate().is_some()
-        {
+        } else if has_verdict || !has_suspicion && comparator.find_low_rate().is_none() {
+            ProbePlan::LOADED
+        } else if has_full_rate {
             ProbePlan::SUSPICION
         } else {
-            ProbePlan::LOADED
+            ProbePlan::LASTING_SUSPICION
         };
-        (plan, findings)
+        if has_full_rate && [ProbePlan::SUSPICION, ProbePlan::LOSS_TEST].contains(&plan) {
+            self.suspicion_duration += plan.get_interval();
+        }
+        plan
+    }
+
+    fn has_verdict(&self) -> bool {
+        self.is_marked_slow || self.evidence.contains_key(&None)
     }
 
     /// Returns the direction in which a probing load should test a suspicion now.
     pub fn begin_link_test(&mut self, now: Duration) -> Option<SlowCause> {
-        let cause = self
-            .comparator
-            .find_low_rate()
-            .filter(|cause| matches!(cause, SlowCause::ReceiveRate | SlowCause::SendRate));
-        let is_due = now >= self.link_test_time && !self.evidence.contains_key(&None);
-        cause
-            .filter(|&cause| is_due && self.comparator.is_link_test_allowed(cause))
-            .inspect(|_| self.link_test_time = now + LINK_TEST_INTERVAL)
+        let cause = self.comparator.find_low_rate().filter(|_| !self.has_verdict());
+        let cause = cause.filter(|cause| matches!(cause, SlowCause::ReceiveRate | SlowCause::SendRate))?;
+        // In a congested pool, the load is worth its traffic only if it is all that the evidence lacks.
+        let is_due = match self.comparator.has_lasted(cause) {
+            true => {
+                now + self.link_test_interval
+                    >= self.link_test_time + LINK_TEST_INTERVAL_MIN.min(self.link_test_interval)
+            }
+            false => now >= self.link_test_time && !self.comparator.congestion.is_congested(),
+        };
+        if !is_due {
+            return None;
+        }
+        let is_repetition = now < self.link_test_time + LINK_TEST_INTERVAL_MAX;
+        let interval = if is_repetition { 2 * self.link_test_interval } else { Duration::ZERO };
+        self.link_test_interval = interval.clamp(LINK_TEST_INTERVAL_MIN, LINK_TEST_INTERVAL_MAX);
+        self.link_test_time = now + self.link_test_interval;
+        Some(cause)
     }
 
     /// Slow devices make their server slow only if they are the majority.

@@ -73,7 +73,8 @@ fn assert_slow_servers(
                 advance_counters(&mut counters, resource, *own);
                 let (plan, _) = monitors[server].add_sample(now, counters, Some(own.timer_delay));
                 monitors[server].begin_link_test(now);
-                if now < monitors[server].link_test_time {
+                let SpeedState { link_test_time, link_test_interval, .. } = monitors[server];
+                if !link_test_interval.is_zero() && now < link_test_time - link_test_interval + LINK_TEST_INTERVAL_MIN {
                     let byte_count = (own.unused_capacity * RATE * STEP.as_secs_f64()) as u64;
                     *monitors[server].comparator.get_probing_bytes(resource != SlowCause::SendRate) += byte_count;
                 }
@@ -264,11 +265,34 @@ fn server_whose_answers_take_up_to_the_threshold_of_lateness_finds_itself_slow()
             for peer in peers.by_ref().take(plan.peer_count) {
                 answers.push((now + round_trip, state.begin_batch(now, peer, plan.batch_length), plan.batch_length));
             }
-            now += SAMPLE_INTERVALS[usize::from(plan.has_suspicion())];
+            now += plan.get_interval();
             for (time, batch_id, length) in answers.extract_if(.., |(time, ..)| *time <= now) {
                 (0..length)
                     .for_each(|index| state.record_answer(time, batch_id, index, Duration::ZERO, peer.get_summary()));
             }
         }
     }
+}
+
+#[test]
+fn lasting_suspicion_backs_off_and_a_verdict_ends_it() {
+    let mut peer = SpeedState::default();
+    (0..5).for_each(|step| _ = peer.add_sample(STEP * step, ServerCounters::default(), Some(BUSY.timer_delay)));
+    let (mut state, mut now, mut plans) = (SpeedState::default(), Duration::ZERO, Vec::new());
+    let mut peers = (0..SERVER_COUNT as u32).map(ServerId).cycle();
+    while now < Duration::from_secs(8) {
+        state.extend_activity(now);
+        let (plan, _) = state.add_sample(now, ServerCounters::default(), Some(2 * STEP));
+        for server in peers.by_ref().take(plan.peer_count) {
+            let batch_id = state.begin_batch(now, server, plan.batch_length);
+            (0..plan.batch_length)
+                .for_each(|index| state.record_answer(now, batch_id, index, Duration::ZERO, peer.get_summary()));
+        }
+        plans.push(plan);
+        now += plan.get_interval();
+    }
+    let count_plans = |expected| plans.iter().filter(|&&plan| plan == expected).count() as u32;
+    assert!(ProbePlan::SUSPICION.get_interval() * count_plans(ProbePlan::SUSPICION) < Duration::from_millis(2200));
+    assert!(count_plans(ProbePlan::LASTING_SUSPICION) > 0 && state.get_server_evidence().is_some());
+    assert_eq!(plans.last(), Some(&ProbePlan::LOADED));
 }

@@ -10,18 +10,17 @@ use std::os::fd::AsRawFd;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochstore_membership::speed::{
-    ProbePlan, SAMPLE_INTERVALS, ServerCounters, SpeedState, Summary, choose_next_state,
-};
+use epochstore_membership::speed::{ProbePlan, ServerCounters, SpeedState, Summary, choose_next_state};
 use epochstore_protocol::{MapVersion, Result, ServerId, SlowCause, SlowEvidence};
+use epochstore_transport::KernelTimer;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 pub(crate) use self::recovery::{LoadRequest, handle_load_request};
-use self::recovery::{load_link, request_link_load, wait_for_recovery};
+use self::recovery::{is_marked_slow, load_link, request_link_load, wait_for_recovery};
 use crate::datagram::{Body, send_datagram};
 use crate::node::Node;
 
@@ -116,8 +115,10 @@ pub(crate) async fn monitor_speed(node: Arc<Node>, source: Arc<dyn SpeedSource>)
     let monitor = &node.speed;
     assert!(monitor.source.set(source.clone()).is_ok(), "a server has one data plane");
     let (mut timer_delay, mut last_report) = (None, None);
+    let mut timer = KernelTimer::create_timer();
     loop {
         let counters = source.get_counters();
+        monitor.state.lock().is_marked_slow = is_marked_slow(&node);
         let (plan, findings) = monitor.state.lock().add_sample(monitor.get_time(), counters, timer_delay);
         for (device_index, evidence) in findings {
             tokio::spawn(hold_evidence(node.clone(), source.clone(), device_index, evidence));
@@ -131,9 +132,9 @@ pub(crate) async fn monitor_speed(node: Arc<Node>, source: Arc<dyn SpeedSource>)
             None
         } else {
             // A fixed interval could resonate with the period in which a throttled process runs.
-            let interval = SAMPLE_INTERVALS[usize::from(plan.has_suspicion())].mul_f64(rand::random_range(0.67..1.33));
+            let interval = plan.get_interval().mul_f64(rand::random_range(0.67..1.33));
             let deadline = Instant::now() + interval;
-            sleep(interval).await;
+            timer.sleep_until(deadline).await;
             Some(deadline.elapsed())
         };
     }
@@ -163,7 +164,7 @@ fn send_batches(node: &Arc<Node>, plan: ProbePlan) {
         }
         let batch_id = node.speed.state.lock().begin_batch(node.speed.get_time(), peer, plan.batch_length);
         for index in 0..plan.batch_length {
-            let probe = SpeedMessage::Probe { batch_id, index, has_suspicion: plan.has_suspicion() };
+            let probe = SpeedMessage::Probe { batch_id, index, has_suspicion: plan.has_suspicion };
             send_datagram(node, &address, Body::Speed(probe));
         }
     }

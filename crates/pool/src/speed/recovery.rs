@@ -66,7 +66,7 @@ fn is_awaiting_leader(node: &Node) -> bool {
     node.speed.get_evidence(None).is_some() && !is_marked_slow(node)
 }
 
-fn is_marked_slow(node: &Node) -> bool {
+pub(super) fn is_marked_slow(node: &Node) -> bool {
     node.view.get_map().zip(node.view.get_instance()).is_some_and(|(map, instance)| map.is_slow(instance.server))
 }
 
