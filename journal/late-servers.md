@@ -25,6 +25,8 @@ The budget is an eighth of the failure units, and two or three in a small pool. 
 
 ## Down or slow
 
+A late server [is now always slow](few-maps.md), except in a pool that lacks other index replicas. This section has the earlier steps.
+
 At first, every late server within the budget was marked down. The assumption was that readers still ask a down holder if they cannot decode without it. But a client
 closes its connection to a down server after 1 s of silence, which is shorter than any late round trip, and a commit counts such a holder's fragments as lost. With three of 24
 servers 2 s late, a read and a commit failed with `DataUnreadable` after 30 s. So they did with one dead server and one late rack of nine, where a rack holds two fragments of a stripe.
