@@ -78,12 +78,15 @@ impl Confirmation {
         rng: &mut impl Rng,
     ) -> Self {
         // The siblings are no witnesses, because they may have failed with the suspect.
-        let (mut witnesses, distant): (Vec<_>, Vec<_>) = (map.iter_servers())
-            .filter(|&(server, entry)| {
-                entry.is_reachable() && server != own_server && units.get_unit(server) != units.get_unit(suspect)
-            })
-            .map(|(server, _)| server)
-            .partition(|server| server.0.abs_diff(suspect.0) <= NEIGHBOUR_DISTANCE_MAX);
+        let candidates = map.iter_servers().filter(|&(server, entry)| {
+            entry.is_reachable() && server != own_server && units.get_unit(server) != units.get_unit(suspect)
+        });
+        // Late servers would look like a mass failure, which extends the confirmation.
+        let (slow, fast): (Vec<_>, Vec<_>) = candidates.map(|(server, _)| server).partition(|&it| map.is_slow(it));
+        let (mut witnesses, distant): (Vec<_>, Vec<_>) =
+            if fast.len() > PLAUSIBLE_FAILURE_COUNT_MAX { fast } else { [fast, slow].concat() }
+                .into_iter()
+                .partition(|server| server.0.abs_diff(suspect.0) <= NEIGHBOUR_DISTANCE_MAX);
         witnesses.splice(..0, distant.into_iter().choose_multiple(rng, RANDOM_WITNESS_COUNT));
         Self {
             own_server,

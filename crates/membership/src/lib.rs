@@ -24,5 +24,5 @@ pub use lateness::{LATENESS_ROUND_INTERVAL, LatenessMonitor, LatenessOutput};
 pub use outages::{OutageMessage, OutageMonitor, OutageOutput};
 pub use probes::{
     PROBE_INTERVAL, PROBE_TIMEOUT, Ping, ProbeContext, ProbeStep, RANDOM_PROBE_TICK_COUNT, SUSPECT_PROBE_INDEX,
-    choose_probe_target, draw_probe_interval,
+    choose_probe_target, draw_probe_interval, is_investigator,
 };

@@ -13,6 +13,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 /// A random server is pinged once per this many intervals.
 pub const RANDOM_PROBE_TICK_COUNT: u64 = 4;
+/// At most this many servers investigate the clients' reports of one slow server.
+const SLOW_INVESTIGATOR_COUNT_MAX: usize = 32;
 /// The index of the probe whose first acknowledgment refutes the failure. The caller polls again as soon as it arrives.
 pub const SUSPECT_PROBE_INDEX: usize = 0;
 
@@ -101,6 +103,7 @@ pub fn draw_probe_interval(rng: &mut impl Rng) -> Duration {
 }
 
 /// Returns the first reachable server that is not under investigation, after `predecessor` or else from a random one.
+/// A random one is not slow: each late answer would start an investigation, and its predecessor suffices.
 pub fn choose_probe_target(
     map: &PoolMap,
     predecessor: Option<ServerId>,
@@ -111,5 +114,34 @@ pub fn choose_probe_target(
     let first = predecessor.map_or_else(|| rng.random_range(0..server_count.max(1)), |server| server.0 + 1);
     (0..server_count)
         .map(|offset| ServerId((first + offset) % server_count))
+        .filter(|&server| predecessor.is_some() || !map.is_slow(server))
         .find(|&server| map.servers[server.0 as usize].is_reachable() && !is_investigated(server))
+}
+
+/// Returns whether `own_server` investigates a client's report that `suspect` does not answer. Thousands of clients report a
+/// late server, and the pings and connects of all their contacts would keep it overloaded.
+pub fn is_investigator(map: &PoolMap, own_server: ServerId, suspect: ServerId) -> bool {
+    let stride = map.servers.len().div_ceil(SLOW_INVESTIGATOR_COUNT_MAX).max(1);
+    !map.is_slow(suspect) || (own_server.0 as usize + suspect.0 as usize).is_multiple_of(stride)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::ServerState;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::failure_units::tests::build_map;
+
+    #[test]
+    fn slow_server_has_its_predecessor_and_few_investigators() {
+        let (mut map, slow, rng) = (build_map(512, 32), ServerId(7), &mut StdRng::seed_from_u64(1));
+        map.servers[7].state = ServerState::Slow;
+        let count_investigators =
+            |suspect| (0..512).filter(|&own| is_investigator(&map, ServerId(own), suspect)).count();
+        assert_eq!([slow, ServerId(8)].map(count_investigators), [SLOW_INVESTIGATOR_COUNT_MAX, 512]);
+        assert_eq!(choose_probe_target(&map, Some(ServerId(6)), |_| false, rng), Some(slow));
+        assert!((0..5000).all(|_| choose_probe_target(&map, None, |_| false, rng) != Some(slow)));
+    }
 }

@@ -123,6 +123,8 @@ pub struct SpeedPolicy {
     periods: BTreeMap<ServerId, SlowPeriod>,
     /// The time of the last version that marked servers, and the interval after it.
     last_mark: Option<(Duration, Duration)>,
+    /// The last verdict on lateness. Clients may still wait for that server while all others are idle.
+    late_time: Option<Duration>,
 }
 
 impl SpeedPolicy {
@@ -148,6 +150,7 @@ impl SpeedPolicy {
     /// Notes a verdict of the leader's own measurement.
     pub fn record_late_server(&mut self, now: Duration, map: &PoolMap, server: ServerId) {
         self.record_request(now, map, server, Some(SlowReason::Late));
+        self.late_time = Some(now);
         if let Some(period) = self.periods.get_mut(&server).filter(|period| period.return_time.is_none()) {
             period.reason = SlowReason::Late;
         }
@@ -290,6 +293,7 @@ impl SpeedPolicy {
     /// Returns the sets of servers that may take their next step towards `Up`. Each set is of one unit and one state.
     pub fn list_returning_units(&self, context: PolicyContext) -> Vec<Vec<ServerId>> {
         let PolicyContext { now, map, units, idle_duration, .. } = context;
+        let idle_duration = self.late_time.map_or(idle_duration, |time| idle_duration.min(now.saturating_sub(time)));
         let is_urgent = |server| self.find_open_period(map, server).is_some_and(|period| period.reason.is_urgent());
         let mut sets = BTreeMap::<_, Vec<_>>::new();
         for (server, entry) in map.iter_servers() {
@@ -302,13 +306,18 @@ impl SpeedPolicy {
             |server| self.find_open_period(map, server).filter(|_| !is_urgent(server)).map(|it| it.start_time);
         let mut sets = Vec::from_iter(sets.into_values());
         sets.sort_by_key(|servers| get_start_time(servers[0]));
-        // Which units are slow changes over time, so beyond the budget the oldest ones return without delay.
+        // Which units are slow changes over time, so beyond a fraction of all the oldest ones return after the least hold.
         let held_count = sets.iter().filter(|servers| get_start_time(servers[0]).is_some()).count();
-        let mut excess_count = held_count.saturating_sub(count_avoided_units_max(map, units));
+        let unit_count = units.count_units(map.iter_servers().filter(|(_, entry)| entry.state.is_up()).map(|it| it.0));
+        let mut excess_count =
+            held_count.saturating_sub(count_avoided_units_max(map, units).max(unit_count / SLOW_FRACTION_DIVISOR));
         let find_ready_time = |server: ServerId, is_excess: bool| {
             let request = self.requests.get(&server).filter(|request| request.reason.is_none())?;
-            let period = self.find_open_period(map, server).filter(|it| !it.reason.is_urgent() && !is_excess);
+            let period = self.find_open_period(map, server).filter(|it| !it.reason.is_urgent());
             let Some(period) = period else { return Some(request.first_time) };
+            if is_excess {
+                return Some(request.first_time.max(period.start_time + HOLD_DURATION_MIN)).filter(|time| *time <= now);
+            }
             let has_own_test = period.reason.is_test_reliable();
             let hold_end = period.start_time + if has_own_test { Duration::ZERO } else { period.hold_duration };
             let idle_time = (now + IDLE_DURATION_MIN).saturating_sub(idle_duration);

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use epochstore_membership::{
     FailureKind, LatenessMonitor, OutageMonitor, PROBE_TIMEOUT, RANDOM_PROBE_TICK_COUNT, choose_probe_target,
-    draw_probe_interval,
+    draw_probe_interval, is_investigator,
 };
 use epochstore_protocol::{Incarnation, MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use epochstore_transport::KernelTimer;
@@ -195,6 +195,10 @@ fn ping_seeds(node: &Arc<Node>) {
 
 /// Answers `ReportUnreachable`.
 pub(crate) fn handle_report(node: &Arc<Node>, suspect: ServerInstance, is_refused: bool) {
+    let own_entry = node.view.get_map().zip(node.view.get_instance());
+    if !is_refused && own_entry.is_some_and(|(map, own)| !is_investigator(&map, own.server, suspect.server)) {
+        return;
+    }
     start_investigation(node, suspect, Duration::ZERO);
     if !is_refused {
         start_service_check(node, suspect);

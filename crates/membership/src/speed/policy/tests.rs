@@ -122,6 +122,16 @@ fn reported_cause_has_a_hold_unless_its_test_is_reliable() {
 }
 
 #[test]
+fn pool_is_not_idle_while_another_server_is_late() {
+    let mut leader = Leader { late_servers: vec![1, 2], ..Leader::new() };
+    leader.run_for(1);
+    leader.late_servers = vec![2];
+    assert_eq!(leader.run_for(60), []);
+    leader.late_servers.clear();
+    assert_eq!(leader.run_for(30), [(7, ServerState::Recovered, vec![1, 2])]);
+}
+
+#[test]
 fn siblings_return_without_the_servers_that_remain_slow() {
     let mut leader = Leader::new();
     leader.causes.extend([(1, SlowCause::SendRate), (13, SlowCause::SendRate)]);
@@ -143,14 +153,14 @@ fn congestion_delays_reports_but_neither_lateness_nor_a_lack_of_space() {
 }
 
 #[test]
-fn oldest_unit_returns_early_beyond_the_budget() {
+fn oldest_unit_returns_early_beyond_a_third_of_the_units() {
     let mut leader = Leader { busy_end: Duration::MAX, ..Leader::new() };
-    for rack in 0..3 {
+    for rack in 0..4 {
         leader.late_servers = list_rack(rack);
         assert_eq!(leader.run_for(4), [(0, ServerState::Slow, list_rack(rack))]);
     }
-    leader.late_servers = list_rack(3);
-    assert_eq!(leader.run_for(30), [(0, ServerState::Slow, list_rack(3)), (0, ServerState::Recovered, list_rack(0))]);
+    leader.late_servers = list_rack(4);
+    assert_eq!(leader.run_for(30), [(0, ServerState::Slow, list_rack(4)), (0, ServerState::Recovered, list_rack(0))]);
 }
 
 #[test]
