@@ -334,13 +334,14 @@ impl Pool {
         }
     }
 
-    /// The leader avoids `failed_servers`. Another voter succeeds the leader if that is among them.
+    /// The leader avoids `failed_servers`. Another voter succeeds the leader if that is among them, unless it is down
+    /// itself and so would win no election.
     fn apply_verdict(&mut self, voter: ServerId, failed_servers: &[ServerId], failure_kind: FailureKind) {
         if voter == self.leader && failure_kind == FailureKind::Late {
             failed_servers.iter().for_each(|&late| self.speed_policy.record_late_server(self.now, &self.map, late));
         } else if voter == self.leader {
             failed_servers.iter().for_each(|&failed| self.mark_down(failed, failure_kind));
-        } else if failed_servers.contains(&self.leader) {
+        } else if failed_servers.contains(&self.leader) && !self.is_down(voter) {
             (self.leader, self.suspects, self.speed_policy) = (voter, SuspectTable::default(), SpeedPolicy::default());
         }
     }
