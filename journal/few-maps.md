@@ -53,6 +53,7 @@ One run at full size (45c8e46c) had nine collapsed machines of 32. Ten machines 
 ## Probes
 
 A suspicion has its full rate of speed probes for 1.5 s, then 40 per second instead of 112, and after a verdict 20. A loaded server sends 20 instead of 27. Probing loads back off from 1.2 to 10 s.
+It keeps the full rate while fewer than six peers have answered recently, because fewer than three restart the suspicion.
 Indirect pings start after a third of the timeout. No deadline changes. Batches of two probes failed: in the model, general loss then gave a false verdict.
 
 Datagrams that a server received per second in the busiest 6 s of a checkpoint on unequal racks, without the answers to speed probes:

@@ -212,6 +212,11 @@ impl PeerComparator {
         self.suspicions.get(&(None, cause)).is_some_and(|&(fraction, _)| fraction >= 1.0)
     }
 
+    /// Returns whether fewer probes could leave too few current summaries, which would restart every suspicion.
+    pub fn has_few_summaries(&self) -> bool {
+        self.peers.len() < 2 * PEER_COUNT_MIN
+    }
+
     pub fn iter_suspected_causes(&self) -> impl Iterator<Item = SlowCause> {
         self.suspicions.keys().map(|(_, cause)| *cause)
     }

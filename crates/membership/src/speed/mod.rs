@@ -138,7 +138,7 @@ impl SpeedState {
             ProbePlan::IDLE
         } else if has_verdict || !has_suspicion && comparator.find_low_rate().is_none() {
             ProbePlan::LOADED
-        } else if has_full_rate {
+        } else if has_full_rate || comparator.has_few_summaries() {
             ProbePlan::SUSPICION
         } else {
             ProbePlan::LASTING_SUSPICION

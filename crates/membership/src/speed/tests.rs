@@ -296,3 +296,24 @@ fn lasting_suspicion_backs_off_and_a_verdict_ends_it() {
     assert!(count_plans(ProbePlan::LASTING_SUSPICION) > 0 && state.get_server_evidence().is_some());
     assert_eq!(plans.last(), Some(&ProbePlan::LOADED));
 }
+
+#[test]
+fn server_finds_itself_slow_although_half_of_its_peers_do_not_answer() {
+    let mut peer = SpeedState::default();
+    (0..5).for_each(|step| _ = peer.add_sample(STEP * step, ServerCounters::default(), Some(BUSY.timer_delay)));
+    for seed in 0..SEED_COUNT {
+        let (mut state, mut now, rng) = (SpeedState::default(), Duration::ZERO, &mut StdRng::seed_from_u64(seed));
+        while state.get_server_evidence().is_none() {
+            assert!(now < Duration::from_secs(8), "seed={seed}");
+            state.extend_activity(now);
+            let (plan, _) = state.add_sample(now, ServerCounters::default(), Some(BUSY.timer_delay));
+            for server in (0..SERVER_COUNT as u32).choose_multiple(rng, plan.peer_count) {
+                let batch_id = state.begin_batch(now, ServerId(server), plan.batch_length);
+                for index in (0..plan.batch_length).filter(|_| server.is_multiple_of(2)) {
+                    state.record_answer(now + STEP, batch_id, index, Duration::ZERO, peer.get_summary());
+                }
+            }
+            now += plan.get_interval();
+        }
+    }
+}
