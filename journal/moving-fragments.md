@@ -50,9 +50,12 @@ A patch turned the moves or the reports of slow servers off. These runs precede 
 Of the fragments, 7% to 8% moved, and 0.2% to 1.3% were sent twice. There were 11% to 21% more announcements. The pool published at most two maps in a run, so verdicts did little here.
 On equal racks 0.5% moved at a load of 95, and 2% at 265, where one pair of runs took 17.0 s with moves and 17.5 s without. With one rack paused at 40%, the checkpoint took 1.25 times the limit of all 32.
 
+In `slow_racks_lose_fragments_to_substitutes`, three of 16 racks have a tenth of the rate and a fourth is killed. The checkpoint took 10 s against 27 s on 0.6.0, in one run each, and the slow servers stored
+0.22 to 0.33 of a fast one's bytes. The resets and the rules for dials have not been measured.
+
 ## What went wrong
 
-- **Overtaken payloads.** The commit took up to 3.8 s instead of 0.3 s. A link whose rate drops grants too much, and about 30 payloads that substitutes had stored long before still drained into it from the ranks' sockets. Hence the reset.
+- **Overtaken payloads.** The commit took up to 3.8 s instead of 0.3 s, in the groups of one server whose rate had dropped. The likely cause is that up to 30 payloads, which substitutes had stored, still drained into its link from the ranks' sockets. Hence the reset.
 - **Late handshakes.** At first a cancelled connect continued, so that a server with slow handshakes would get its connection in the end. At full size, nine starved machines collapsed under their handshakes and retransmissions,
   and the ranks opened 1.35 million connections for 720,000 fragments. How many of those were for substitutes is unknown. Hence the reset of connects and the delay of dials.
 - **A shorter margin** of 1/32 instead of 1/16 of the wait showed no gain within the noise.

@@ -232,9 +232,9 @@ impl<'a> FragmentCalls<'a> {
         let (now, call_count, shared) = (Instant::now(), self.calls.len(), &*self.session.shared);
         let record_deadline = |deadline: Instant| shared.watchdog.request_tick(deadline - now);
         for index in receipts.iter_missing_indexes() {
-            let calls = self.calls.iter().filter(|call| call.index == index);
+            let mut calls = self.calls.iter().filter(|call| call.index == index);
             let request_count = calls.clone().count();
-            let Some(latest) = calls.last() else { continue };
+            let Some(latest) = calls.next_back() else { continue };
             let send_time = latest.offer.get_times().map(|times| times.send_time);
             if request_count >= REQUEST_COUNT_MAX || send_time.is_some() && self.duplicate_count >= width.div_ceil(2) {
                 continue;
