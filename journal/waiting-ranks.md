@@ -41,6 +41,7 @@ So this pool misses the aim of 2 wakeups per second by far. With 90 writers per 
 has 1,400 per server, for which I expect 10 reports and under 4 probes per rank; that is not measured. Most of the servers' wakeups here are datagram probes.
 
 A Python client that waits for three paused servers of five woke 26 times per second in the library's four threads, and 6.7 times after the first two rows.
+With all changes and one library thread, it wakes 3.2 times per second, the calling thread included.
 
 With 600 ranks on cores that a host load of 450 to 600 starved, a rank got 71 to 138 probes per checkpoint, and renewed 14 of its 18 grants. That showed the probes of all peers.
 

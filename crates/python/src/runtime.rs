@@ -8,7 +8,7 @@ use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicUsize, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -26,8 +26,12 @@ use crate::fork::{exclude_fork, start_fork_safe_runtime};
 
 /// Upper bound of the default thread count. A host often runs one Python process per core, so each must stay small.
 const WORKER_COUNT_MAX: usize = 4;
-/// How often a blocked call of the main thread runs Python's signal handlers.
+/// A blocked call of the main thread runs Python's signal handlers within this time after a signal to that thread.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Another thread may receive the signal. So the call also runs them after the time for which it has waited, divided by
+/// this, up to the maximum. Each check starts a thread.
+const SIGNAL_CHECK_DIVISOR: u32 = 4;
+const SIGNAL_CHECK_INTERVAL_MAX: Duration = Duration::from_secs(1);
 
 /// The argument of [`set_thread_count`], or 0. A forked child inherits it.
 static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -113,6 +117,48 @@ impl Wake for ThreadWaker {
     }
 }
 
+/// Unlike [`thread::park_timeout`], its wait ends when the thread handles a signal. The futex is 1 after a wakeup.
+#[derive(Default)]
+struct FutexWaker(AtomicU32);
+
+impl Wake for FutexWaker {
+    fn wake(self: Arc<Self>) {
+        if self.0.swap(1, Ordering::Release) == 0 {
+            // SAFETY: the futex is valid for the duration of the call.
+            unsafe { libc::syscall(libc::SYS_futex, self.0.as_ptr(), libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG, 1) };
+        }
+    }
+}
+
+impl FutexWaker {
+    /// Waits for a wakeup, for `timeout`, which is short, or for a signal. Returns whether a signal has ended the wait.
+    fn wait_for_wakeup(&self, timeout: Duration) -> bool {
+        let timeout = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos().into() };
+        let operation = libc::FUTEX_WAIT | libc::FUTEX_PRIVATE_FLAG;
+        // SAFETY: the futex and the timeout are valid for the duration of the call.
+        let result = unsafe { libc::syscall(libc::SYS_futex, self.0.as_ptr(), operation, 0, &raw const timeout) };
+        let is_interrupted = result != 0 && std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted;
+        self.0.swap(0, Ordering::Acquire);
+        is_interrupted
+    }
+}
+
+/// Polls `future`, whose call began at `start_time`, until it is ready or Python's signal handlers must run.
+fn poll_until_signal_check<F: Future>(mut future: Pin<&mut F>, start_time: Instant) -> Option<F::Output> {
+    let (futex, now) = (Arc::new(FutexWaker::default()), Instant::now());
+    let waker = Waker::from(futex.clone());
+    let mut interval =
+        ((now - start_time) / SIGNAL_CHECK_DIVISOR).clamp(SIGNAL_CHECK_INTERVAL, SIGNAL_CHECK_INTERVAL_MAX);
+    loop {
+        if let Poll::Ready(output) = exclude_fork(|| future.as_mut().poll(&mut Context::from_waker(&waker))) {
+            return Some(output);
+        }
+        if futex.wait_for_wakeup(interval.checked_sub(now.elapsed())?) {
+            interval = SIGNAL_CHECK_INTERVAL;
+        }
+    }
+}
+
 /// Runs `call` on this thread with the GIL released. An exception from a signal handler cancels it.
 pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
     py: Python<'_>,
@@ -124,15 +170,13 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
         let _guards = (HostStateGuard::save_state(), runtime.enter());
         // A signal handler may fork, and the child may return here.
         let mut future = ProcessLocal::from(Box::pin(call()));
+        let start_time = Instant::now();
         let result = loop {
-            let check_time = Instant::now() + SIGNAL_CHECK_INTERVAL;
-            if let Some(result) =
-                poll_until(Pin::as_mut(&mut future.value), || check_time.checked_duration_since(Instant::now()))
-            {
-                break Ok(result);
-            }
-            if !handles_signals && let Some(result) = poll_until(Pin::as_mut(&mut future.value), || Some(Duration::MAX))
-            {
+            let output = match handles_signals {
+                true => poll_until_signal_check(Pin::as_mut(&mut future.value), start_time),
+                false => poll_until(Pin::as_mut(&mut future.value), || Some(Duration::MAX)),
+            };
+            if let Some(result) = output {
                 break Ok(result);
             }
             if let Some(result) = run_signal_handlers(runtime, Pin::as_mut(&mut future.value)).transpose() {

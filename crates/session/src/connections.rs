@@ -14,13 +14,15 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+type ServersByAddress = HashMap<String, SmallVec<[ServerId; 1]>>;
+
 pub(crate) struct DataConnections {
     pub main: Connector,
     bypass: Connector,
     /// The highest target count in any receipt, or zero before the first.
     target_count_max: AtomicU16,
     /// The servers at the connected addresses, under that map version.
-    servers: Mutex<(MapVersion, HashMap<String, SmallVec<[ServerId; 1]>>)>,
+    servers: Mutex<(MapVersion, ServersByAddress)>,
 }
 
 impl DataConnections {
