@@ -23,6 +23,15 @@ current ones.
 - [projection](projection.md): the projection as a program, and its errors at other sizes.
 - [main-job-concurrency](main-job-concurrency.md): 40,000 ranks on 512 servers failed behind late machines.
 - [main-job-time](main-job-time.md): where the time of 40,000 ranks goes, with ranks and servers on separate machines.
+- [long-tail](long-tail.md): why starved machines collapse, the ranks' first touches, and a late contact.
+- [unequal-racks](unequal-racks.md): a benchmark for one host in which racks have unequal and changing rates.
+- [standing-substitutes](standing-substitutes.md): every group has substitutes, and rebuild waits while the pool has load.
+- [moving-fragments](moving-fragments.md): a writer also offers an overdue fragment to a substitute, and sends it to the first that grants it.
+- [few-maps](few-maps.md): one policy for late and slow servers, with one map per fault domain.
+- [read-backlogs](read-backlogs.md): hedges by the backlogs that holders report, and late lookups.
+- [narrow-tiles](narrow-tiles.md): small pieces are cut where a restart cuts.
+- [commit-rounds](commit-rounds.md): the round trips of a beginning and a commit beside a late rack.
+- [waiting-ranks](waiting-ranks.md): what wakes a waiting rank, and which reactions to delay added load.
 - [scale-model](scale-model.md): a benchmark with the main job's proportions, host links and real fields.
 - [stream-format](stream-format.md): the block index of compressed streams, tiles against rows, and the choice of effort.
 - [checkpoint-archives](checkpoint-archives.md): exports and imports of stored streams, by parts that need no coordinator.

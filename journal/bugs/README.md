@@ -26,6 +26,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [deleted-checkpoint-listed](checkpoints/deleted-checkpoint-listed.md): A deleted checkpoint was listed as unreadable.
 - [early-fence](checkpoints/early-fence.md): An early expiry fence made unapplied commits ambiguous.
 - [failed-diff-keeps-lease](checkpoints/failed-diff-keeps-lease.md): A failed `checkpoint diff` kept its lease.
+- [first-unit-stored-raw](checkpoints/first-unit-stored-raw.md): A small checkpoint stored a part of its fields raw.
 - [forgotten-call-failures](checkpoints/forgotten-call-failures.md): A call that failed before it was queued did not fail the commit or the wait for gets.
 - [index-shard-claims](checkpoints/index-shard-claims.md): A reader waited for a paused reader.
 - [killed-keep](checkpoints/killed-keep.md): A killed `checkpoint keep` showed a count that a delayed deletion ignored; open for read-only credentials.
@@ -133,6 +134,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [false-limit-refusals](limits/false-limit-refusals.md): Limits refused calls that were within them.
 - [full-quota-stops-aggregation](limits/full-quota-stops-aggregation.md): A full quota stopped aggregation.
 - [killed-snapshot-fills-quota](limits/killed-snapshot-fills-quota.md): A killed snapshot creation kept a quota full for 30 s.
+- [linear-name-searches](limits/linear-name-searches.md): Reading each variable's attributes took quadratic time.
 - [oversized-write-ends-window](limits/oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
 - [overwritten-column](limits/overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-region-fills-quota](limits/overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
@@ -217,6 +219,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [congested-host](network/congested-host.md): Hundreds of writers behind one slow link timed out.
 - [extended-timeouts](network/extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [late-answer-hidden](network/late-answer-hidden.md): A later request hid a late answer.
+- [late-contact](network/late-contact.md): A contact that answered only polls failed a flush.
 - [late-down-holders](network/late-down-holders.md): A read gave down holders one second to answer.
 - [late-map-fetch](network/late-map-fetch.md): A late or idle client never got a map.
 - [late-rack](network/late-rack.md): A rack whose packets are seconds late failed a checkpoint.
@@ -267,6 +270,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [log-retransmission-pace](pool/log-retransmission-pace.md): A backup caught up at one retransmission per 250 ms.
 - [lost-campaign](pool/lost-campaign.md): A lost election left the pool without a leader for 12 s.
 - [map-without-branch](pool/map-without-branch.md): A relay passed on maps without their branch of the history.
+- [moves-concentrate-stripes](pool/moves-concentrate-stripes.md): A moved fragment could end its stripe's tolerance of a rack's loss.
 - [paused-exclusion](pool/paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](pool/paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
 - [postponed-snapshot-expiry](pool/postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
@@ -275,6 +279,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [server-removal](pool/server-removal.md): Accepted changes of the pool map ended a quorum or a tolerance.
 - [status-tolerance](pool/status-tolerance.md): `status` tolerated more failures than the pool did.
 - [substitutes-keep-fragments](pool/substitutes-keep-fragments.md): After a maintenance window or a slow server, data no longer returned to its racks.
+- [three-fragments-in-a-rack-count-as-imbalance](pool/three-fragments-in-a-rack-count-as-imbalance.md): With 15+3, a maintenance was accepted while stripes had three fragments in one rack.
 - [two-wrong-clocks](pool/two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unsafe-membership-changes](pool/unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
 - [window-overstates-tolerance](pool/window-overstates-tolerance.md): `status` overstated the tolerances and the remaining time of a maintenance window.
