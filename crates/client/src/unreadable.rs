@@ -122,7 +122,7 @@ mod tests {
             address: String::new(),
             fault_domain: String::new(),
             state,
-            incarnation: Incarnation(incarnation.into()),
+            incarnation: Incarnation(incarnation),
             changed_version: MapVersion(changed_version.into()),
         }));
         map
