@@ -103,8 +103,8 @@ Decoding a whole record first kept hundreds of small vectors alive, which overfl
 of not doing so is that a malformed record leaves a backup half applied, so the backup now discards its replica and the
 leader installs it again.
 
-## Reads from backups, not built
+## Reads from backups
 
 A backup that has applied a recorded snapshot's `Close` seems able to answer reads at it. It is not: backups apply
 uncommitted records, and a deposed participant can send them an abort of a write that its successor committed (hole 2 in
-`cross-group-commit.md`). Backups would first have to learn the committed position.
+`cross-group-commit.md`). Backups therefore [learn what is committed](read-backlogs.md#lookups) first.

@@ -43,7 +43,7 @@ fetched 1.18 bytes per byte. Reports now count in full for up to 2 s.
 ## Lookups
 
 An analyst's get also waits for a lookup, and a starved machine leads one group in 32. Each log record now carries the last epoch of the leader's committed state, and a backup
-answers reads at or below it, unless an intent overlaps. The backup's own last epoch would not do: it includes records that a failover may drop. A client asks a backup
+answers reads at or below it, unless an intent overlaps or [an abort may be uncommitted](bugs/objects/backup-relies-on-uncommitted-abort.md). The backup's own last epoch would not do: it includes records that a failover may drop. A client asks a backup
 after 0.2 s and four times its recent lookups' latency, so a lookup costs at most four requests. The latest epoch of an idle group is known only to its leader.
 
 ## Measurements

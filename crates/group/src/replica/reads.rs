@@ -1,7 +1,8 @@
 //! A backup's answers to reads at a fixed epoch.
 //!
 //! Each record arrives with the last epoch of the leader's committed state, which every backup has. The state at such an epoch
-//! never changes, except by the decision of an intent. So the backup's uncommitted records do not affect it either.
+//! never changes, except by the decision of an intent. An uncommitted abort can be false, because a deposed leader is told
+//! "abort" about a commit that its successor has applied. It is committed once a higher last epoch is.
 
 use epochstore_protocol::{ContainerId, Epoch, Query, QueryResult};
 
@@ -24,6 +25,7 @@ impl Replica {
     ) -> Option<QueryResult> {
         let state = &self.state;
         let is_answerable = Some(epoch) <= self.committed_epoch
+            && state.last_abort_epoch < self.committed_epoch
             && !self.is_witness()
             && state.find_restart_gap(epoch).is_none()
             && state.check_epoch_not_lost(epoch).is_ok()

@@ -177,7 +177,10 @@ impl GroupState {
                 self.close_epoch(epoch.add_ticks(write_count - 1));
                 self.index.commit_intent(id, epoch)
             }
-            None => self.index.abort_intent(id),
+            None => {
+                self.last_abort_epoch = Some(self.last_epoch);
+                self.index.abort_intent(id)
+            }
         };
         freed.add_stripes(intent.container, stripes);
         self.outcomes.record_outcome(id, intent.completed_below, decision.ok_or(Error::Aborted), self.position);

@@ -47,6 +47,9 @@ pub(crate) struct GroupState {
     /// If the group has lost all its logs, the last container that existed then. No container up to it is served.
     #[serde(skip)]
     pub last_lost_container: Option<ContainerId>,
+    /// `last_epoch` when this process last applied the abort of an intent. See `replica::reads`.
+    #[serde(skip)]
+    pub last_abort_epoch: Option<Epoch>,
     #[serde(skip)]
     pub index: GroupIndex,
 }

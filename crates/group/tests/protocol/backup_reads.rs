@@ -16,6 +16,16 @@ fn read_at_backup(cluster: &mut Cluster, group: GroupId, epoch: ReadEpoch) -> Op
     }
 }
 
+/// Returns the first epoch. The record of the second tells the backups that it is committed.
+fn close_two_epochs(cluster: &mut Cluster, group: GroupId) -> Epoch {
+    let [first_epoch, _] = [1, 2].map(|seconds| {
+        let epoch = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(seconds));
+        cluster.call_group(group, GroupRequest::Close(epoch)).unwrap();
+        epoch
+    });
+    first_epoch
+}
+
 #[test]
 fn a_backup_answers_only_at_epochs_that_it_knows_to_be_committed() {
     let mut cluster = Cluster::start(1);
@@ -43,11 +53,31 @@ fn a_backup_leaves_a_read_that_overlaps_an_intent_to_the_leader() {
     invalidate_receipt(&mut commit, 2);
     assert!(matches!(cluster.commit(&commit), Err(Error::StaleMap { .. })));
     cluster.run_for(Duration::from_millis(20));
-    let [late_epoch, _] = [1, 2].map(|seconds| {
-        let epoch = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(seconds));
-        cluster.call_group(SECOND, GroupRequest::Close(epoch)).unwrap();
-        epoch
-    });
+    let late_epoch = close_two_epochs(&mut cluster, SECOND);
     assert_eq!(read_at_backup(&mut cluster, SECOND, ReadEpoch::Issued(early_epoch)), Some(1));
     assert_eq!(read_at_backup(&mut cluster, SECOND, ReadEpoch::Issued(late_epoch)), None);
+}
+
+/// A deposed leader can be told "abort" about a commit that its successor has applied, and can send that to its backups.
+#[test]
+fn a_backup_does_not_rely_on_an_uncommitted_abort() {
+    let mut cluster = Cluster::start(1);
+    cluster.write(&[SECOND], 1);
+    let mut commit = cluster.build_commit(&[FIRST, SECOND, GroupId(2)], 2);
+    invalidate_receipt(&mut commit, 2);
+    assert!(matches!(cluster.commit(&commit), Err(Error::StaleMap { .. })));
+    cluster.run_for(Duration::from_millis(20));
+    let epoch = close_two_epochs(&mut cluster, SECOND);
+
+    let replicas = cluster.get_replicas(SECOND);
+    let cut_backup = *replicas[2..].iter().find(|&&server| server != cluster.get_leader(FIRST)).unwrap();
+    cluster.cut_links.insert((replicas[0], cut_backup));
+    cluster.run_for(Duration::from_secs(9));
+    assert!(cluster.get_view(SECOND).unwrap().index.get_intent(commit.id).is_some());
+    assert_eq!(read_at_backup(&mut cluster, SECOND, ReadEpoch::Issued(epoch)), None);
+
+    cluster.heal_network();
+    cluster.run_for(Duration::from_secs(1));
+    close_two_epochs(&mut cluster, SECOND);
+    assert_eq!(read_at_backup(&mut cluster, SECOND, ReadEpoch::Issued(epoch)), Some(1));
 }
