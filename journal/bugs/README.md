@@ -235,6 +235,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 - [array-list-during-deletion](objects/array-list-during-deletion.md): `array list` failed while an array was deleted.
 - [avoidable-unknown-outcomes](objects/avoidable-unknown-outcomes.md): Commits got `OutcomeUnknown` from a healthy group.
+- [backup-relies-on-uncommitted-abort](objects/backup-relies-on-uncommitted-abort.md): A backup answered reads after an abort that was not committed.
 - [closed-standard-streams](objects/closed-standard-streams.md): `put` took a closed stdin for an empty input.
 - [concurrent-rollbacks](objects/concurrent-rollbacks.md): Rollbacks of a container and of arrays aborted each other.
 - [get-abandons-lease](objects/get-abandons-lease.md): A long get gave up its lease.
