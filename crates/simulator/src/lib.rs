@@ -13,5 +13,5 @@ pub use cluster::{Backup, CONTAINER, Cluster, ClusterOptions, Counters, Disk, Ho
 #[cfg(feature = "scenarios")]
 pub use scenario::{
     DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, LIVE_DEVICE_FAULT_SEEDS, MAINTENANCE_SEEDS, Report, TABLE_SEEDS,
-    THREE_PARITY_SEEDS, TINY_THRESHOLD_SEEDS, Violation, run_scenario,
+    THREE_PARITY_SEEDS, TINY_THRESHOLD_SEEDS, UNEVEN_LOAD_SEEDS, Violation, run_scenario,
 };

@@ -6,7 +6,7 @@ use epochstore_group::{HostOptions, InjectedFault};
 use epochstore_protocol::list_uncovered_sides;
 use epochstore_simulator::{
     Counters, DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, LIVE_DEVICE_FAULT_SEEDS, MAINTENANCE_SEEDS,
-    TABLE_SEEDS, THREE_PARITY_SEEDS, TINY_THRESHOLD_SEEDS, run_scenario,
+    TABLE_SEEDS, THREE_PARITY_SEEDS, TINY_THRESHOLD_SEEDS, UNEVEN_LOAD_SEEDS, run_scenario,
 };
 
 const SEED_COUNT: u64 = 90;
@@ -14,6 +14,7 @@ const FILE_SEED_COUNT: u64 = 40;
 const LIMITED_LINK_SEED_COUNT: usize = 20;
 const LIVE_DEVICE_FAULT_SEED_COUNT: usize = 12;
 const TABLE_SEED_COUNT: usize = 12;
+const UNEVEN_LOAD_SEED_COUNT: usize = 16;
 const THREE_PARITY_SEED_COUNT: usize = 16;
 const MAINTENANCE_SEED_COUNT: usize = 12;
 const REPEATED_SEED_COUNT: u64 = 9;
@@ -157,7 +158,8 @@ fn seeds_with_device_faults_on_running_servers_pass() {
 #[test]
 fn seeds_with_changes_of_the_placement_table_pass() {
     let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
-    let counters: Counters = TABLE_SEEDS.take(TABLE_SEED_COUNT).flat_map(|seed| run(seed).counters).collect();
+    let seeds = TABLE_SEEDS.take(TABLE_SEED_COUNT).chain(UNEVEN_LOAD_SEEDS.take(UNEVEN_LOAD_SEED_COUNT));
+    let counters: Counters = seeds.flat_map(|seed| run(seed).counters).collect();
     for event in [
         "member replaced",
         "index replica replaced",

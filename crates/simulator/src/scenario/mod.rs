@@ -77,6 +77,8 @@ pub const LIVE_DEVICE_FAULT_SEEDS: Range<u64> = 400_000_000..500_000_000;
 
 /// In these seeds, weights and drains change the placement table.
 pub const TABLE_SEEDS: Range<u64> = 300_000_000..400_000_000;
+/// In these of the [`TABLE_SEEDS`], only every third server counts as loaded, so idle leaders have loaded destinations.
+pub const UNEVEN_LOAD_SEEDS: Range<u64> = 390_000_000..400_000_000;
 
 /// In these seeds, stripes have three parities. Three servers lose fragments, and later any three are destroyed at once.
 pub const THREE_PARITY_SEEDS: Range<u64> = 200_000_000..300_000_000;
@@ -143,8 +145,8 @@ struct Parameters {
     pub has_live_device_faults: bool,
     pub has_three_parities: bool,
     pub has_table_changes: bool,
-    /// Whether each store of a client makes its holder count as loaded.
-    pub has_heavy_stores: bool,
+    /// The servers that count as loaded after each store of a client.
+    pub loaded_servers: Vec<ServerId>,
     pub has_maintenance_windows: bool,
     pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
@@ -207,6 +209,9 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         sample(rng, server_count as usize, if server_count == 5 { 1 } else { parity_count.into() });
     // A checkpoint takes dozens of requests, so few complete unless faults are rare.
     let is_mild = seed % 3 == 2;
+    let is_loaded = |index: &u32| {
+        if UNEVEN_LOAD_SEEDS.contains(&seed) { index % 3 == 2 } else { TABLE_SEEDS.contains(&seed) && seed % 2 == 1 }
+    };
     let parameters = Parameters {
         loss_probability: choose_value(rng, if is_mild { &[0.0, 0.001] } else { &[0.0, 0.003, 0.03] }),
         short_timeout_probability: choose_value(rng, &[0.02, 0.8, 0.8]),
@@ -217,7 +222,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         has_live_device_faults: LIVE_DEVICE_FAULT_SEEDS.contains(&seed) || parity_count == 3 && seed % 4 >= 2,
         has_three_parities: parity_count == 3,
         has_table_changes,
-        has_heavy_stores: TABLE_SEEDS.contains(&seed) && seed % 2 == 1,
+        loaded_servers: (0..server_count).filter(is_loaded).map(ServerId).collect(),
         has_maintenance_windows,
         has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),

@@ -194,7 +194,7 @@ async fn store_copy(
     verify_fragment(copy.fragment, &bytes).expect("no fault damages a fragment");
     world.call_maintenance(holder, |maintenance| maintenance.handle_store(scope, copy));
     if is_client {
-        let byte_count = if world.parameters.has_heavy_stores { 16 << 20 } else { bytes.len() };
+        let byte_count = if world.parameters.loaded_servers.contains(&holder) { 16 << 20 } else { bytes.len() };
         world.call_maintenance(holder, |maintenance| maintenance.handle_client_io(byte_count));
     }
     let refusing_level = if is_client { UsageLevel::Exhausted } else { UsageLevel::ReserveExhausted };
