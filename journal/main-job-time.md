@@ -94,6 +94,8 @@ In two checkpoints the last client machine was itself starved, with 46% and 55% 
   A transfer of the leadership in `repair_voters`, which 0.6.0 has too, is the probable cause, but that is not confirmed. Most failed ranks waited for a group that was not served or whose leader had changed, and 43 groups were unserved at the end.
 
 Whether the new [hedges](read-backlogs.md) or the scattered fragments of [substitutes](standing-substitutes.md) slow the reads is open. It needs both releases to read on the same machines.
+At a [quarter of the size](long-tail.md), they did, and the restart took 28.8 s against 34.6 s, without a slow server. One suspect is untested: a read decodes around every holder that is slow in the map, whatever that costs,
+and up to a third of the racks now stay slow. Decoding would then load the others until they are late too.
 
 ## Earlier runs, on other machines
 
