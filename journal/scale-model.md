@@ -12,7 +12,7 @@ host and about 78 per server. So its seconds compare with the main job's.
 | a network namespace per host | Not built. The driver's barrier and its shared memory assume one parent process. |
 | **a source address per host** | The benchmark's `connect` binds it. Sent packets queue on `lo` without loss, and received ones on an `ifb` device that drops them. |
 
-**Result.** [The figures](../docs/operations/performance.md#the-main-job-at-a-thousandth-of-its-rates) compare all changes since 0.5.0 together. Incompressible bytes show the
+**Result.** The figures at the end compare all changes since 0.5.0 together. Incompressible bytes show the
 gain without compression: from 19.5 s to 15.0 s. Compression takes that to 7.7 s.
 
 **What it shows.** Incompressible bytes reach 68% to 71% of the links, although [links alone](link-hierarchy.md#results) reach 92% with 12 hosts. The devices need
@@ -66,3 +66,13 @@ The fields' checkpoint looked slower, but four further alternating runs, on a no
 A pool's first checkpoint varies that much. Its second took 4.4 to 5.9 s before, and 4.3 to 4.8 s after.
 
 **Limit.** A rank has one stripe instead of 700, so it has no pipeline, and its headers and block index weigh more. A fragment takes 1,000 times longer on a link, while timeouts are unchanged.
+
+These are medians (ranges) of three alternating runs of `2991e7a0` and `c51e8b87` on an idle host, in seconds, without link-time optimization.
+
+| | 0.5.0 | 0.6.0 | the links' limit for raw bytes |
+|---|---|---|---|
+| checkpoint of the fields | 18.9 (18.8-19.7) | 5.8 (5.6-7.6) | 10.4 |
+| their restart | 14.7 (14.6-14.8) | 5.7 (5.6-6.4) | 9.2 |
+| their device bytes per byte | 1.18 | 0.32 | |
+| checkpoint of incompressible bytes | 19.9 (19.1-20.3) | 14.8 (14.1-14.9) | 10.6 |
+| their restart | 14.7 (14.4-15.0) | 12.4 (11.9-12.6) | 9.4 |
