@@ -5,7 +5,7 @@
 //! | *down* in the map | at once | |
 //! | *slow*, in the map or by a recent hedge | once the others have replied, so it delivers what it can | |
 //! | *late*: it takes several times as long as the others | then, which is a *hedge* | the budget of [`history`] |
-//! | late by half a second, or it reports a long backlog | as [`policy`] decides, which is a hedge too | the sources' backlogs |
+//! | silent for 3 s, or it reports a long backlog | as [`policy`] decides, which is a hedge too | the sources' backlogs |
 //!
 //! `journal/hedged-reads.md` and `journal/read-backlogs.md` have the measurements.
 
@@ -28,7 +28,9 @@ use tokio::time::{Instant, Sleep, sleep};
 
 pub(crate) use self::history::HedgeHistory;
 use self::history::INITIAL_LATENCY;
-use self::policy::{Action, Holder, HolderState, ProbeState, WaitingRead, estimate_amplification};
+use self::policy::{
+    Action, Holder, HolderState, ProbeState, SILENCE_DURATION_MIN, WaitingRead, estimate_amplification,
+};
 use crate::Session;
 use crate::call::Call;
 use crate::fetches::{Fetches, HolderRequest};
@@ -342,6 +344,7 @@ impl<'a> HolderMonitor<'a> {
             wait_duration: self.start_time.elapsed(),
             progress_duration: self.round.start_time - self.start_time + self.round.last_latency,
             probe: probe.map(|(send_time, price)| ProbeState { age: send_time.elapsed(), price }),
+            has_silent_holder: self.find_silent_indexes(SILENCE_DURATION_MIN) & awaited_indexes != 0,
         }
     }
 

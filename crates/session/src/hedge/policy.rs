@@ -23,6 +23,10 @@ const LATENCY_FACTOR_MAX: u32 = 8;
 const REFILL_DURATION_MAX: Duration = Duration::from_secs(2);
 /// Fewer holders than this say too little about the pool.
 const SAMPLE_COUNT_MIN: usize = 3;
+/// Exceeds the interval of a holder's progress reports. A holder that sends them may wait for the reader's own link, which a
+/// hedge would load further.
+pub(super) const SILENCE_DURATION_MIN: Duration = Duration::from_secs(3);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a read knows of the holder of one fragment that it has not bypassed.
 #[derive(Clone, Copy)]
@@ -66,6 +70,8 @@ pub(super) struct WaitingRead {
     pub wait_duration: Duration,
     pub progress_duration: Duration,
     pub probe: Option<ProbeState>,
+    /// Whether a pending holder has sent nothing for [`SILENCE_DURATION_MIN`].
+    pub has_silent_holder: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -91,7 +97,10 @@ impl WaitingRead {
         {
             return Action::Hedge(indexes);
         }
-        self.check_lateness(gain_min)
+        match self.check_lateness(gain_min) {
+            Action::Hedge(_) | Action::SendProbe if !self.has_silent_holder => Action::Wait(SILENCE_CHECK_INTERVAL),
+            action => action,
+        }
     }
 
     fn iter_pending(&self) -> impl Iterator<Item = &Holder> + Clone {
@@ -179,6 +188,7 @@ mod tests {
             wait_duration: Duration::from_secs_f64(wait),
             progress_duration: Duration::from_secs_f64(progress),
             probe: None,
+            has_silent_holder: true,
         }
     }
 
@@ -195,6 +205,15 @@ mod tests {
             Action::Hedge(indexes) => indexes,
             _ => 0,
         }
+    }
+
+    #[test]
+    fn a_late_holder_that_is_not_silent_gets_no_hedge() {
+        let holders = Vec::from_iter([(Pending, 0.0)].into_iter().chain([(Answered, 0.0); 15]));
+        let mut read = create_read(&holders, 1, 0.1, 10.0);
+        assert_eq!(read.choose_action(HEDGE_DELAY), Action::Hedge(1));
+        read.has_silent_holder = false;
+        assert_eq!(read.choose_action(HEDGE_DELAY), Action::Wait(SILENCE_CHECK_INTERVAL));
     }
 
     #[test]
