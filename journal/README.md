@@ -25,6 +25,7 @@ current ones.
 - [main-job-time](main-job-time.md): where the time of 40,000 ranks goes, with ranks and servers on separate machines.
 - [long-tail](long-tail.md): why starved machines collapse, the ranks' first touches, and a late contact.
 - [unequal-racks](unequal-racks.md): a benchmark for one host in which racks have unequal and changing rates.
+- [unequal-racks-measurements](unequal-racks-measurements.md): every run of the work on the long tail on one host, against its targets.
 - [standing-substitutes](standing-substitutes.md): every group has substitutes, and rebuild waits while the pool has load.
 - [moving-fragments](moving-fragments.md): a writer also offers an overdue fragment to a substitute, and sends it to the first that grants it.
 - [few-maps](few-maps.md): one policy for late and slow servers, with one map per fault domain.

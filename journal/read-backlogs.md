@@ -34,8 +34,8 @@ queueing a latency says little about a queue, and one probe often finds an idle 
 - A read hedges a holder whose backlog exceeds the sources' mean backlog times the amplification, by 0.5 s and by a quarter of its wait. Dense reads therefore leave a slow
   holder first. Hedges lengthen the sources' backlogs, which ends them, so they need no budget.
 - The late request stays queued until the decoding is complete, because the holder may recover or a source be slow too. A cancelled read now also leaves the device's queue.
-- A paused process or a starved machine reports nothing. It is hedged after a gap, and a read of one or two holders first probes a source. This replaces the probe for
-  pauses and the exemption after 3 s of silence. A large read from a paused holder now waits 0.5 s instead of 0.1 s, and one from a hung disk 0.5 s instead of 3 s.
+- A paused process or a starved machine reports nothing. It is hedged after 3 s of silence, and a read of one or two holders first probes a source. This replaces the probe for
+  pauses, so a large first read from a paused holder waits for the map, or for 3 s, instead of 0.1 s. A gap of 0.5 s without the silence [slowed restarts on equal machines](unequal-racks-measurements.md).
 
 The model missed that ranks read in several rounds, so that queues refill. A source's report that had "drained" made the pool look idle, and equal racks
 fetched 1.18 bytes per byte. Reports now count in full for up to 2 s.

@@ -104,8 +104,16 @@ The connect and the open take under 0.05 s, and the cores are about 10% busy. Th
 So the target seems out of reach with two parities, but the gap between the model and 2.16 is unexplained. The model has only one round of requests.
 
 **The restart of `client-links`** loses its 4 s in the gets, in every run. It is the only case here in which the readers' links are narrower than the servers'.
-The suspected cause is the hedging by backlogs: replies that wait for a reader's link may count as a holder's backlog, and each hedge then adds bytes to that same link.
-This is not confirmed, because the bytes were not counted and no build without those hedges ran.
+We suspected the hedges by backlogs, wrongly. With one run each, the restart used 71% of its links without those, 92% without the hedges of holders that are late but not silent, and 93% without both.
+Behind a saturated link, the last replies of every read look late. So a2e1670d requires 3 s of silence. It then ran alone, without alternation:
+
+| a2e1670d | run 1 | run 2 | run 3, disturbed |
+|---|---|---|---|
+| `client-links`, share of the links in the restart | 88% | 80% | 88% |
+| `unequal-racks`, times the limit: checkpoint; restart | 1.21; 2.15 | 1.28; 2.02 | 1.21; 2.12 |
+| `scale-model` with the fields, s: checkpoint; restart | 5.4; 6.2 | 6.5; 6.9 | 6.8; 7.6 |
+
+The restart of `client-links` thus **still misses 90%**, and that of the fields has not recovered. The runs at full size preceded this change.
 
 **The restart of the fields** was slower in eight of nine pairs of runs. In series 2 its devices read 0.33 bytes per byte instead of 0.32, and the median rank finished about 0.3 s later, so the loss is no tail.
 The hedges and the slower decoding of [narrow tiles](narrow-tiles.md) are possible causes, and were not separated.
