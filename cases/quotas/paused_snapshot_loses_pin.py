@@ -35,7 +35,7 @@ with concurrent.futures.ThreadPoolExecutor(16) as executor:
     sys.stdin.read()
     has_ended.set()
 for future in futures:
-    assert isinstance(future.exception(), epochstore.Error | None), future.exception()
+    assert isinstance(future.exception(), epochstore.EpochReclaimedError | None), future.exception()
 """
 
 
