@@ -1,6 +1,7 @@
 //! The socket and the timer of a voter's `LatenessMonitor`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochstore_membership::{LATENESS_ROUND_INTERVAL, LatenessOutput};
 use epochstore_protocol::{Result, ServerId};
@@ -22,16 +23,19 @@ pub(crate) async fn monitor_lateness(node: Arc<Node>) -> Result<()> {
 fn run_round(node: &Arc<Node>) -> Option<()> {
     let (map, instance) = (node.view.get_map()?, node.view.get_instance()?);
     let units = node.detector.delays.get_units(&map);
-    let LatenessOutput { pings, late_servers } =
-        node.detector.lateness.lock().poll_round(&map, &units, instance.server, &mut rand::rng())?;
+    let output = node.detector.lateness.lock().poll_round(&map, &units, instance.server, &mut rand::rng());
+    let has_verdict = output.as_ref().is_some_and(|output| !output.late_servers.is_empty());
+    node.voter.get_voter().inspect(|voter| voter.has_lateness_verdict.store(has_verdict, Ordering::Relaxed));
+    let LatenessOutput { pings, late_servers } = output?;
     for ping in pings {
         send_ping(node, &map, node.process_token ^ ping.probe_index as u64, ping);
     }
-    let Some(voter) = node.voter.get_voter().filter(|_| !late_servers.is_empty()) else { return Some(()) };
+    let Some(voter) = node.voter.get_voter().filter(|_| has_verdict) else { return Some(()) };
     if let Some(leader) = voter.get_leader() {
         leader.handle_late_servers(node, &late_servers);
     } else if let Some(leader) = node.view.get_leader()
         && map.find_server(&leader.address).is_some_and(|(server, _)| late_servers.contains(&server))
+        && !voter.is_leader_protected()
     {
         // The rounds continue, so the successor needs no measurement of its own.
         voter.suspect_leader(leader.leadership);

@@ -112,7 +112,9 @@ pub(crate) fn receive_report(node: &Arc<Node>, report: Report) {
     if let Some(leader) = node.view.get_leader().filter(|leader| Some(&leader.address) == suspect_address.as_ref()) {
         start_check(node, Check::Leadership, report.suspect, |node, address| async move {
             let Report { suspect, failure_kind, .. } = report;
-            let is_failed = failure_kind == FailureKind::Flapping || {
+            let is_failed = if failure_kind == FailureKind::Flapping {
+                !voter.is_leader_protected()
+            } else {
                 let unresponsive_time = report.get_unresponsive_time();
                 let failed_servers = confirm_failure(&node, suspect, &address, failure_kind, unresponsive_time).await;
                 let is_failed = !failed_servers.is_empty();

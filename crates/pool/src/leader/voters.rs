@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_membership::RESPONSE_TIMEOUT_MIN;
 use epochstore_protocol::{PoolMap, Result, ServerId, ServerState, VOTER_COUNT};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -16,7 +17,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Leader;
-use crate::detector::is_answering_pings;
+use crate::detector::{is_answering_pings, is_answering_within};
 use crate::message::PeerRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::raft::{VoterHost, VoterId, convert_raft_error};
@@ -95,10 +96,15 @@ impl Leader {
         let (mut healthy, mut unhealthy): (Vec<_>, Vec<_>) = membership.nodes().partition(is_healthy);
         // A slow server passes the leadership on. It stays a voter only until it has a replacement.
         let fast: Vec<_> = healthy.iter().copied().filter(|(_, host)| !map.is_slow(host.server)).collect();
-        let successors = if fast.is_empty() { &healthy } else { &fast };
-        if successors.iter().all(|(id, _)| **id != self.leadership.1) && !successors.is_empty() {
-            let successor = *successors[rand::random_range(0..successors.len())].0;
-            return self.transfer_leadership(successor).await.map(|()| false);
+        let successors = if fast.is_empty() { healthy.clone() } else { fast };
+        let is_own = |(id, _): &(&VoterId, &VoterHost)| **id == self.leadership.1;
+        let is_transfer_due = !successors.is_empty() && !successors.iter().any(is_own);
+        if is_transfer_due {
+            if self.transfer_leadership(node, &successors).await? {
+                return Ok(false);
+            }
+            // Until a successor is ready, this leader stays a voter and replaces the others.
+            healthy.extend(unhealthy.extract_if(.., |voter| is_own(voter)));
         }
         let mut servers: Vec<_> = healthy.iter().map(|(_, host)| host.server).collect();
         let is_eligible = |server| is_forming || map.get_server(server).is_some_and(|entry| entry.state.is_up());
@@ -110,15 +116,15 @@ impl Leader {
         };
         if healthy.len() >= VOTER_COUNT {
             let is_available = |server| is_eligible(server) && !has_failed(server);
-            let slow_voter = servers.iter().position(|&server| map.is_slow(server));
+            let slow_voter = healthy.iter().position(|voter| map.is_slow(voter.1.server) && !is_own(voter));
             let slow_voter =
                 slow_voter.filter(|_| choose_voter_host(&map, &servers, is_available, |_| false).is_some());
             let index = slow_voter.or_else(|| find_surplus_voter(&map, &servers, is_available));
-            let Some(index) = index else { return Ok(true) };
+            let Some(index) = index else { return Ok(!is_transfer_due) };
             servers.remove(index);
             unhealthy.push(healthy.remove(index));
-            if unhealthy.iter().any(|(id, _)| **id == self.leadership.1) {
-                return self.transfer_leadership(*healthy[0].0).await.map(|()| false);
+            if unhealthy.iter().any(is_own) {
+                return self.transfer_leadership(node, &successors).await.map(|_| false);
             }
         }
         let candidates = &choose_candidates(node, &map, &servers, is_eligible, has_failed).await;
@@ -184,8 +190,30 @@ impl Leader {
         Ok(learners)
     }
 
-    async fn transfer_leadership(&self, successor: VoterId) -> Result<()> {
-        self.raft.trigger().transfer_leader(successor).await.map_err(convert_raft_error)
+    /// Returns whether a transfer has begun. It stops all commits, and only Raft's timers end one that fails. So the successor
+    /// must have this leader's log and answer promptly, whatever the map says.
+    async fn transfer_leadership(&self, node: &Arc<Node>, successors: &[(&VoterId, &VoterHost)]) -> Result<bool> {
+        if node.voter.get_voter().is_none_or(|voter| voter.is_leader_protected()) {
+            return Ok(false);
+        }
+        let required_log = self.raft.metrics().borrow_watched().last_applied;
+        let others = successors.iter().filter(|(id, _)| **id != self.leadership.1);
+        let mut checks = FuturesUnordered::from_iter(others.map(|&(&id, host)| async move {
+            let has_log = |metrics: &openraft::RaftMetrics<_>| {
+                metrics.replication.as_ref().and_then(|matched| *matched.get(&id)?) >= required_log
+            };
+            let wait = self.raft.wait(Some(RESPONSE_TIMEOUT_MIN));
+            let is_ready = wait.metrics(has_log, "successor").await.is_ok()
+                && is_answering_within(node, &host.address, RESPONSE_TIMEOUT_MIN).await;
+            is_ready.then_some(id)
+        }));
+        while let Some(result) = checks.next().await {
+            if let Some(successor) = result {
+                tracing::info!(successor, "transferring the leadership");
+                return self.raft.trigger().transfer_leader(successor).await.map(|()| true).map_err(convert_raft_error);
+            }
+        }
+        Ok(false)
     }
 
     async fn change_voters(&self, change: ChangeMembers<VoterId, VoterHost>) -> Result<()> {

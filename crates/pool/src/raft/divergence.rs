@@ -9,11 +9,11 @@ use epochstore_protocol::{Error, Result};
 use futures::future::join_all;
 
 use super::recovery::Answers;
-use super::survey::{SURVEY_TIMEOUT, Survey};
+use super::survey::SURVEY_TIMEOUT;
 use super::{Membership, VoterId, is_quorum};
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
-use crate::view::Update;
+use crate::view::{BranchedVersions, Update};
 
 /// Whether each compared voter has the history of this one.
 pub(super) struct HistoryComparisons(BTreeMap<VoterId, bool>);
@@ -31,11 +31,13 @@ impl HistoryComparisons {
         membership: &Membership,
         answers: &mut Answers,
     ) -> Result<()> {
-        let peers = answers.iter().filter(|(id, status)| status.is_some() && !self.0.contains_key(id));
-        let peers = peers.filter_map(|(id, _)| Some((*id, membership.get_node(id)?.address.clone())));
+        let peers = answers.iter().filter(|(id, _)| !self.0.contains_key(id));
+        let peers = peers.filter_map(|(id, status)| {
+            Some((*id, membership.get_node(id)?.address.clone(), status.as_ref()?.known_versions))
+        });
         let calls = Vec::from_iter(peers)
             .into_iter()
-            .map(|(id, address)| async move { Some((id, has_same_history(node, &address).await.ok()?)) });
+            .map(|(id, address, known)| async move { Some((id, has_same_history(node, &address, known).await.ok()?)) });
         self.0.extend(join_all(calls).await.into_iter().flatten());
         if is_quorum(membership, |id| self.0.get(&id) == Some(&false)) {
             return Err(Error::Corrupt(format!(
@@ -51,8 +53,7 @@ impl HistoryComparisons {
     }
 }
 
-async fn has_same_history(node: &Node, address: &str) -> Result<bool> {
-    let Survey { known: other, .. } = call_peer(&node.connector, address, &PeerRequest::Survey, SURVEY_TIMEOUT).await?;
+async fn has_same_history(node: &Node, address: &str, other: BranchedVersions) -> Result<bool> {
     let publication = node.view.get_state().publication.clone();
     let own = publication.get_branched_versions();
     if own.catalog_branch == other.catalog_branch {

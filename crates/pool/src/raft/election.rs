@@ -20,7 +20,8 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use tokio::time::{Instant, sleep};
 
-use super::recovery::{POLL_INTERVAL, VoterStatus, poll_voters};
+use super::recovery::{POLL_INTERVAL, VoterStatus};
+use super::status_poll::StatusPoller;
 use super::{Membership, Raft, Vote, Voter, VoterId, is_quorum};
 use crate::node::Node;
 
@@ -41,9 +42,14 @@ struct Poll {
 
 impl Poll {
     /// The poll also tells the other voters about `failed_leader`, so the best candidate learns of it.
-    async fn collect_statuses(node: &Node, voter: &Voter, failed_leader: Option<Vote>) -> Self {
+    async fn collect_statuses(
+        node: &Arc<Node>,
+        voter: &Voter,
+        poller: &mut StatusPoller,
+        failed_leader: Option<Vote>,
+    ) -> Self {
         let membership = voter.store.get_membership();
-        let answers = poll_voters(node, voter, &membership, failed_leader).await;
+        let answers = poller.poll_voters(node, voter, &membership, failed_leader).await;
         let get_running = |id| Some((id, answers.get(&id)?.clone().filter(|status| status.is_running)?));
         let statuses = membership.voter_ids().filter_map(get_running).collect();
         Self { membership, statuses }
@@ -54,11 +60,10 @@ impl Poll {
         is_quorum(&self.membership, |id| self.statuses.get(&id).is_some_and(accepts_log))
     }
 
-    /// Returns the eligible voter with the longest log, if it can win.
+    /// Returns an eligible voter that can win: a prompt one, since a late one would be replaced next, with the longest log.
     fn choose_candidate(&self, is_eligible: impl Fn(&VoterStatus) -> bool) -> Option<VoterId> {
-        let eligible = self.statuses.iter().filter(|(_, status)| is_eligible(status));
-        let (id, status) = eligible.max_by_key(|(id, status)| (status.last_log_id, **id))?;
-        self.can_win(status).then_some(*id)
+        let eligible = self.statuses.iter().filter(|(_, status)| is_eligible(status) && self.can_win(status));
+        eligible.max_by_key(|(id, status)| (status.is_prompt, status.last_log_id, **id)).map(|(id, _)| *id)
     }
 
     fn find_highest_vote(&self, is_included: impl Fn(&Vote) -> bool) -> Option<Vote> {
@@ -75,25 +80,31 @@ pub(super) fn is_successor_awaited(failed_leader: Vote, vote: Option<Vote>, has_
 pub(super) async fn run_elections(node: &Arc<Node>, voter: &Voter, raft: &Raft) -> Result<()> {
     let mut failed_leaders = voter.failed_leader.subscribe();
     let mut awaited_vote = voter.store.get_vote().filter(|vote| vote.committed);
-    let (mut observed_campaign, start_time) = (None, Instant::now());
+    let (mut observed_campaign, mut poller, start_time) = (None, StatusPoller::default(), Instant::now());
     loop {
         let failed_leader = failed_leaders.borrow_and_update().filter(|&leader| voter.awaits_successor(leader));
         let delay = match failed_leader {
-            Some(leader) => replace_leader(node, voter, raft, leader, &mut observed_campaign).await,
+            Some(leader) => replace_leader(node, voter, raft, &mut poller, leader, &mut observed_campaign).await,
             None if voter.has_seen_leader.load(Ordering::Relaxed) => {
                 failed_leaders.changed().await.expect("the sender is a field of voter");
                 continue;
             }
             None if start_time.elapsed() < FIRST_CAMPAIGN_DELAY => POLL_INTERVAL.min(FIRST_CAMPAIGN_DELAY),
-            None => elect_first_leader(node, voter, raft, &mut awaited_vote).await,
+            None => elect_first_leader(node, voter, raft, &mut poller, &mut awaited_vote).await,
         };
         sleep(delay).await;
     }
 }
 
 /// Polls once, and campaigns if this voter is the best candidate. Returns the delay before the next poll.
-async fn elect_first_leader(node: &Node, voter: &Voter, raft: &Raft, awaited_vote: &mut Option<Vote>) -> Duration {
-    let poll = Poll::collect_statuses(node, voter, None).await;
+async fn elect_first_leader(
+    node: &Arc<Node>,
+    voter: &Voter,
+    raft: &Raft,
+    poller: &mut StatusPoller,
+    awaited_vote: &mut Option<Vote>,
+) -> Duration {
+    let poll = Poll::collect_statuses(node, voter, poller, None).await;
     if poll.statuses.values().any(|status| status.has_seen_leader) || poll.choose_candidate(|_| true) != Some(voter.id)
     {
         return POLL_INTERVAL;
@@ -111,13 +122,14 @@ async fn elect_first_leader(node: &Node, voter: &Voter, raft: &Raft, awaited_vot
 
 /// Like [`elect_first_leader`]. `observed_campaign` is the highest vote of the last poll, and when it was first seen.
 async fn replace_leader(
-    node: &Node,
+    node: &Arc<Node>,
     voter: &Voter,
     raft: &Raft,
+    poller: &mut StatusPoller,
     failed_leader: Vote,
     observed_campaign: &mut Option<(Vote, Instant)>,
 ) -> Duration {
-    let poll = Poll::collect_statuses(node, voter, Some(failed_leader)).await;
+    let poll = Poll::collect_statuses(node, voter, poller, Some(failed_leader)).await;
     let is_eligible = |status: &VoterStatus| is_successor_awaited(failed_leader, status.vote, status.has_seen_leader);
     let (Some(highest_vote), Some(own_status)) = (poll.find_highest_vote(|_| true), poll.statuses.get(&voter.id))
     else {

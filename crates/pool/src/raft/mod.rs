@@ -13,7 +13,9 @@ mod network;
 mod quorum_loss;
 mod recovery;
 mod state_machine;
+mod status_poll;
 mod survey;
+mod tenure;
 #[cfg(test)]
 mod tests;
 mod voter;

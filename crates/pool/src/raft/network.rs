@@ -25,7 +25,7 @@ use super::{LogId, SnapshotMeta, Types, Vote, VoterHost, VoterId};
 use crate::message::{PeerRequest, call_peer};
 
 /// Far above the heartbeat interval, because an answer can wait for an `fdatasync` on a saturated disk.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A voter that has answered nothing for this long is replaced, whatever the map says about its server.
 pub(super) const FAILURE_TIMEOUT: Duration = Duration::from_secs(20);
 

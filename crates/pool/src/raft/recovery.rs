@@ -14,39 +14,38 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use epochstore_protocol::{Error, Result};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use epochstore_protocol::Result;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::divergence::HistoryComparisons;
 use super::quorum_loss::is_superseded;
 use super::state_machine::replay_log;
+use super::status_poll::StatusPoller;
 use super::survey::SurveyResults;
-use super::{LogId, Membership, Vote, Voter, VoterId, VoterRequest, is_quorum};
-use crate::message::{PeerRequest, call_peer};
+use super::{LogId, Membership, Vote, Voter, VoterId, is_quorum};
 use crate::node::Node;
-use crate::view::Publication;
+use crate::view::{BranchedVersions, Publication};
 
 /// How long a majority waits for the remaining voters before it takes them for dead.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 const LOSS_ADVICE: &str = "start the other servers, or run `epochstore pool recover --accept-loss`";
-const POLL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a poll waits for the remaining answers once it has those of a majority.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct VoterStatus {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: Membership,
+    /// Those of its server.
+    pub known_versions: BranchedVersions,
     /// Whether it has finished its own comparison.
     pub is_running: bool,
     pub has_required_log: bool,
     pub has_seen_leader: bool,
+    /// Whether it is known not to be late.
+    pub is_prompt: bool,
     /// Whether its process has registered, which proves that the pool has run since that process started.
     pub is_registered: bool,
     /// Whether its log ends where it did when a process was stopped cleanly.
@@ -73,32 +72,6 @@ pub(super) enum Coverage {
     /// They do, unless voters that have not answered hold the only copies.
     Majority,
     Insufficient,
-}
-
-pub(super) async fn poll_voters(
-    node: &Node,
-    voter: &Voter,
-    membership: &Membership,
-    failed_leader: Option<Vote>,
-) -> Answers {
-    let skipped = [Some(voter.id), failed_leader.map(|vote| vote.leader_id.node_id)];
-    let peers = membership.voter_ids().filter(|&id| !skipped.contains(&Some(id)));
-    let peers: Vec<_> = peers.filter_map(|id| Some((id, membership.get_node(&id)?.address.clone()))).collect();
-    let poll_voter = |(id, address): (VoterId, String)| async move {
-        let request = PeerRequest::Voter(id, VoterRequest::GetStatus { failed_leader });
-        (id, call_peer(&node.connector, &address, &request, POLL_TIMEOUT).await)
-    };
-    let mut calls: FuturesUnordered<_> = peers.into_iter().map(poll_voter).collect();
-    let mut answers = Answers::from([(voter.id, Some(voter.get_status()))]);
-    loop {
-        let has_quorum = is_quorum(membership, |id| answers.get(&id).is_some_and(Option::is_some));
-        match timeout(if has_quorum { STRAGGLER_TIMEOUT } else { Duration::MAX }, calls.next()).await {
-            Ok(Some((id, Ok(status)))) => drop(answers.insert(id, Some(status))),
-            Ok(Some((id, Err(Error::NotFound(_))))) => drop(answers.insert(id, None)),
-            Ok(Some(_)) => {}
-            Ok(None) | Err(_) => return answers,
-        }
-    }
 }
 
 fn is_current(answers: &Answers, id: VoterId) -> bool {
@@ -155,7 +128,7 @@ pub(super) fn has_outdated_copies<'a>(
 }
 
 pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Comparison> {
-    let mut histories = HistoryComparisons::new(voter.id);
+    let (mut histories, mut poller) = (HistoryComparisons::new(voter.id), StatusPoller::default());
     let mut membership = voter.store.get_membership();
     // If this voter was the leader, the others need not wait for it.
     let failed_leader = voter.store.get_vote().filter(|vote| vote.leader_id.node_id == voter.id);
@@ -175,19 +148,26 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
     };
     loop {
         let known_before_poll = node.view.get_state().publication.clone();
-        let mut answers = poll_voters(node, voter, &membership, failed_leader).await;
+        let mut answers = poller.poll_voters(node, voter, &membership, failed_leader).await;
         let has_majority = assess_coverage(voter.id, &membership, &answers) != Coverage::Insufficient;
         histories.remove_diverged_answers(node, &membership, &mut answers).await?;
         let statuses = || answers.values().flatten();
         let longest = statuses().max_by_key(|status| status.last_log_id).expect("the answers include this voter");
         let coverage = assess_coverage(voter.id, &membership, &answers);
+        majority_time = (coverage != Coverage::Insufficient).then(|| majority_time.unwrap_or_else(Instant::now));
+        let grace_end_time = majority_time.map(|time| time + GRACE_PERIOD);
         let is_verified = coverage == Coverage::RunningQuorum || voter.is_start_forced.load(Ordering::Relaxed);
         if !is_verified
             && coverage != Coverage::Insufficient
             && (Instant::now() >= survey_time || !answers.keys().eq(&surveyed_voters))
             && let Some(map) = find_newest_publication().map
         {
-            surveys.collect_answers(node, &map).await;
+            // A silent server must not extend the grace period with each repetition.
+            let is_repetition = answers.keys().eq(&surveyed_voters);
+            match grace_end_time.filter(|&time| is_repetition && Instant::now() < time) {
+                Some(time) => _ = timeout_at(time, surveys.collect_answers(node, &map)).await,
+                None => surveys.collect_answers(node, &map).await,
+            }
             survey_time = Instant::now() + SURVEY_INTERVAL;
             surveyed_voters = answers.keys().copied().collect();
         }
@@ -205,8 +185,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
                 .last_log_id
                 .is_some_and(|log_id| origin.map_entry.is_some() || is_verified || log_id.index >= stamp.log_index);
         let now = Instant::now();
-        majority_time = (coverage != Coverage::Insufficient).then(|| majority_time.unwrap_or(now));
-        let is_grace_over = majority_time.is_some_and(|time| now >= time + GRACE_PERIOD);
+        let is_grace_over = grace_end_time.is_some_and(|time| now >= time);
         let newest = (!is_verified).then(find_newest_publication);
         let newest_map = newest.as_ref().and_then(|newest| newest.map.as_ref());
         let missing_count = newest_map.map_or(0, |map| surveys.count_missing_answers(map, coverage));
@@ -246,6 +225,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
                 )
             }
             _ => {
+                tracing::info!(?coverage, required_log = ?longest.last_log_id, "compared this voter with the others");
                 *voter.wait_cause.lock() = None;
                 let vote =
                     statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });

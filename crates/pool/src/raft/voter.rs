@@ -18,6 +18,7 @@ use super::log_store::LogStore;
 use super::network::{AppendReply, FAILURE_TIMEOUT, Network};
 use super::quorum_loss::is_superseded;
 use super::recovery::{self, VoterStatus};
+use super::tenure::Tenures;
 use super::{
     Command, LogId, Operation, PeerHealth, Raft, RecoveryPlan, StateMachine, Vote, VoterHost, VoterId, VoterRequest,
     convert_raft_error, create_config, election,
@@ -78,6 +79,9 @@ pub(crate) struct Voter {
     pub(super) deposed_leader: Arc<Mutex<Option<Vote>>>,
     /// Whether this process has led or has heard from a leader.
     pub(super) has_seen_leader: AtomicBool,
+    /// Whether the last round of this server's `LatenessMonitor` had a verdict, which proves that its own link is prompt.
+    pub has_lateness_verdict: AtomicBool,
+    tenures: Mutex<Tenures>,
     /// Whether `pool recover` lets this process start without the servers that do not answer.
     pub(super) is_start_forced: AtomicBool,
     /// Why the comparison with the other voters has not ended.
@@ -178,6 +182,7 @@ impl Voter {
 
     fn start(node: &Arc<Node>, store: LogStore, kind: StartKind) -> VoterId {
         let id = store.get_id();
+        tracing::info!(voter = id, "starting a voter");
         let voter = Arc::new(Self {
             id,
             store,
@@ -187,6 +192,8 @@ impl Voter {
             failed_leader: watch::Sender::default(),
             deposed_leader: Arc::default(),
             has_seen_leader: AtomicBool::new(matches!(kind, StartKind::Learner)),
+            has_lateness_verdict: AtomicBool::new(false),
+            tenures: Mutex::default(),
             is_start_forced: AtomicBool::new(matches!(kind, StartKind::Survivor)),
             wait_cause: Mutex::default(),
             stopped_log_end: clean_stop::load_record(&node.directory),
@@ -301,6 +308,7 @@ impl Voter {
                 if let Some(vote) = leading_vote {
                     tracing::info!(term = vote.leader_id.term, "leading the pool service");
                     self.has_seen_leader.store(true, Ordering::Relaxed);
+                    self.tenures.lock().record_leader(Instant::now(), vote);
                     let leadership = (vote.leader_id.term, self.id);
                     let clock = node.timekeeper.clock.clone();
                     // A registration follows the first branch after a cold start.
@@ -337,6 +345,11 @@ impl Voter {
         self.note_failed_leader(Vote::new_committed(leadership.0, leadership.1));
     }
 
+    /// Returns whether the leadership has changed so often that a leader which still runs must keep it for now.
+    pub fn is_leader_protected(&self) -> bool {
+        self.tenures.lock().is_leader_protected(Instant::now())
+    }
+
     fn note_failed_leader(&self, leader: Vote) {
         if self.awaits_successor(leader) {
             self.failed_leader.send_replace(Some(leader));
@@ -353,13 +366,16 @@ impl Voter {
     }
 
     pub(super) fn get_status(&self) -> VoterStatus {
+        let known_versions = self.view.get_state().publication.get_branched_versions();
         VoterStatus {
             vote: self.store.get_vote(),
             last_log_id: self.store.get_last_log_id(),
             membership: self.store.get_membership(),
+            known_versions,
             is_running: self.raft.get().is_some(),
             has_required_log: self.has_required_log(),
             has_seen_leader: self.has_seen_leader.load(Ordering::Relaxed),
+            is_prompt: self.has_lateness_verdict.load(Ordering::Relaxed),
             is_registered: self.view.get_instance().is_some(),
             has_stopped_cleanly: self.stopped_log_end == Some(clean_stop::get_log_end(&self.store)),
         }
@@ -377,6 +393,7 @@ impl Voter {
                 let raft = get_raft()?;
                 self.has_seen_leader.store(true, Ordering::Relaxed);
                 self.has_recent_append.store(true, Ordering::Relaxed);
+                self.tenures.lock().record_leader(Instant::now(), request.vote);
                 // After a campaign, this voter refuses the failed leader, which must then be replaced.
                 if Some(request.vote) >= self.store.get_vote() {
                     self.failed_leader.send_if_modified(|leader| leader.take().is_some());
