@@ -178,16 +178,17 @@ def _find_length(array: zarr.AsyncArray[Any], dimension: str) -> int | None:
 
 def _consolidate_early(store: Any) -> None:
     """Replace xarray's own consolidation, which could fail after the commit of the records."""
+    _update_unused_consolidation(store)
     if store._consolidate_on_close:
         zarr.consolidate_metadata(store.zarr_group.store, zarr_format=store.zarr_group.metadata.zarr_format)
-    _update_unused_consolidation(store)
     store._consolidate_on_close = False
 
 
 def _update_unused_consolidation(store: Any) -> None:
-    """With `consolidated=False`, xarray relies on its attribute update to erase consolidated metadata of format 3."""
+    """xarray consolidates at most the root, and relies on its attribute update to erase a group's own of format 3."""
     group = store.zarr_group
-    if store._mode != "r+" and not store._consolidate_on_close and group.metadata.zarr_format == 3:
+    is_consolidated_later = store._consolidate_on_close and not group.path
+    if store._mode != "r+" and not is_consolidated_later and group.metadata.zarr_format == 3:
         stored = sync(zarr.AsyncGroup.open(group.store_path))
         if stored.metadata.consolidated_metadata is not None:
             zarr.consolidate_metadata(group.store_path, zarr_format=3)

@@ -151,6 +151,10 @@ def _escape_existing_directory(file_system: AbstractFileSystem, pattern: str) ->
     return pattern
 
 
+def _collect_iterator(sources: Any) -> Any:
+    return [*sources] if isinstance(sources, Iterator) else sources
+
+
 def _expand_copies(
     source_system: AbstractFileSystem,
     sources: Any,
@@ -455,6 +459,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         on_error: str | None = None,
         **options: Any,
     ) -> None:
+        path1 = _collect_iterator(path1)
         with check_copied_arrays(self, path1, recursive, maxdepth):
             paths = _expand_copies(self, path1, self, path2, recursive, maxdepth)
             options["_find_sources"] = functools.cache(lambda: set(self.expand_path(paths[0], recursive, maxdepth)))
@@ -470,6 +475,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        rpath = _collect_iterator(rpath)
         with check_copied_arrays(self, rpath, recursive, maxdepth):
             paths = _expand_copies(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
             super().get(*paths, recursive, callback, maxdepth, **options)

@@ -20,7 +20,7 @@ use crate::values::build_put_operation;
 use crate::view::{View, retry_read};
 use crate::{Array, Container, Error, KeyRange, Object, ReadPosition, Result, Selection, Versioned};
 
-/// Its one value is the servers' wall time at the last rollback of a file tree. Part of the stored format.
+/// Has the servers' wall time at the last rollback of a file tree, and the lock lease. Part of the stored format.
 pub(crate) const ROLLBACK_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 2);
 const ROLLBACK_DKEY: &[u8] = b"rollback";
 const ROLLBACK_AKEY: &[u8] = b"time";
@@ -94,6 +94,9 @@ impl Container {
         updates.extend(build_record_puts(&object, epoch).await?);
         updates.extend(build_import_puts(&object, epoch).await?);
         updates.extend(self.build_staging_deletions(epoch).await?);
+        let (lease_condition, lease_put) = self.build_lock_lease_operations(epoch).await?;
+        operations.extend(lease_condition);
+        updates.extend(lease_put);
         let key = self.open_rollback_object().build_key(ROLLBACK_DKEY, ROLLBACK_AKEY)?;
         updates.push(if is_dated {
             let session = self.get_pool().get_session();

@@ -9,7 +9,6 @@
 //! | [`CHANGE_AKEY`] | the [`StoredTime`] of the last change of the shard's names |
 //! | [`MARKER_AKEYS`] | the bytes of a [marker](crate::TreeItem::Marker); only in shard 0 |
 //! | NUL, `d`, move index | empty; put by every rename of a directory with that [index](Node::get_move_index); only in shard 0 of the root |
-//! | NUL, `l` | the [`LockLease`](crate::LockLease); only in shard 0 of the root |
 //! | NUL, `r`, node id | the [`Record`] of a node that was created in this shard, wherever it has moved since |
 //! | NUL, `t`, node id | that node's [`StoredTime`] |
 //! | NUL, `a`, node id | empty; put by every append to that file |

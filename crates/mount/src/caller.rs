@@ -17,6 +17,9 @@ use crate::state::print_error;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Reading the mappings can need a lock that the caller holds until the reply.
 const MAPPINGS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The kernel divides a call after this many pages.
+const REQUEST_PAGE_COUNT_MAX: usize = 256;
+const PAGE_BYTES_MIN: usize = 4096;
 /// These fill the page cache without a mapping.
 const PAGE_READING_CALLS: [libc::c_long; 5] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range, libc::SYS_readahead, libc::SYS_fadvise64];
@@ -139,12 +142,20 @@ async fn describe_transfer(
     Some(WriteCall { thread_id, flags, source, has_other_target, system_call, position, completed_count })
 }
 
-/// Returns whether the caller is in a write whose length may exceed `request_bytes`. This reads only one file of `/proc`.
+/// Returns whether the caller is in a write whose length may exceed `request_bytes`. This reads at most one file of `/proc`.
 pub(crate) async fn has_further_bytes(context: &RequestContext, request_bytes: usize) -> bool {
+    // Each page of a request has at least one byte.
+    if request_bytes < REQUEST_PAGE_COUNT_MAX {
+        return false;
+    }
     read_system_call(context).await.is_some_and(
         |SystemCall { number, arguments: [_, _, count, ..], .. }| match number {
             libc::SYS_write | libc::SYS_pwrite64 => count > request_bytes,
-            _ => matches!(number, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2),
+            // Each buffer can start and end with a partial page.
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+                count.saturating_mul(2).saturating_add(request_bytes / PAGE_BYTES_MIN) >= REQUEST_PAGE_COUNT_MAX
+            }
+            _ => false,
         },
     )
 }

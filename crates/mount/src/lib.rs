@@ -87,7 +87,7 @@ pub async fn serve_mount(
         return run_session(&state, directory, options, termination).await;
     }
     let locks = tokio::select! {
-        result = LocalLocks::acquire_lease(file_system) => result?,
+        result = LocalLocks::acquire_lease(file_system.get_container().clone()) => result?,
         () = &mut termination => return Ok(()),
     };
     let locks = state.local_locks.get_or_init(|| locks);

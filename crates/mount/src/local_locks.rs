@@ -6,13 +6,12 @@
 use std::io;
 use std::time::Duration;
 
-use epochstore_client::{Epoch, Error};
-use epochstore_files::{FileError, FileSystem, LockLease};
+use epochstore_client::{Container, Epoch, Error, LockLease};
 use fuser::Errno;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::state::{print_error, report_error};
+use crate::state::print_error;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// Counts from the start of a renewal.
@@ -24,17 +23,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OBSERVED_CHANGE_COUNT_MAX: usize = 1;
 
 pub(crate) struct LocalLocks {
-    file_system: FileSystem,
+    container: Container,
     acquisition_time: Epoch,
     expiry_time: watch::Sender<Instant>,
 }
 
 impl LocalLocks {
     /// Fails if a live mount has the lease.
-    pub(crate) async fn acquire_lease(file_system: FileSystem) -> io::Result<Self> {
+    pub(crate) async fn acquire_lease(container: Container) -> io::Result<Self> {
         let (mut observed_epoch, mut change_time, mut change_count) = (None, Instant::now(), 0);
         loop {
-            let stored = file_system.read_lock_lease().await.map_err(io::Error::other)?;
+            let stored = container.read_lock_lease().await.map_err(io::Error::other)?;
             let epoch = stored.as_ref().map(|stored| stored.epoch);
             if epoch != observed_epoch {
                 change_count += usize::from(observed_epoch.is_some());
@@ -44,13 +43,13 @@ impl LocalLocks {
             if previous.is_none_or(|lease| lease.is_released)
                 || change_time.elapsed() > LEASE_LIFETIME + TAKEOVER_MARGIN
             {
-                let clock = file_system.get_container().get_pool().get_session().get_clock();
+                let clock = container.get_pool().get_session().get_clock();
                 let acquisition_time =
                     clock.max(Epoch(previous.map_or(0, |lease| lease.acquisition_time.0.saturating_add(1))));
                 let expiry_time = watch::Sender::new(Instant::now() + LEASE_LIFETIME);
-                match file_system.put_lock_lease(epoch, LockLease { acquisition_time, is_released: false }).await {
-                    Ok(()) => return Ok(Self { file_system, acquisition_time, expiry_time }),
-                    Err(FileError::Store(Error::ConditionFailed(_))) => {}
+                match container.put_lock_lease(epoch, LockLease { acquisition_time, is_released: false }).await {
+                    Ok(()) => return Ok(Self { container, acquisition_time, expiry_time }),
+                    Err(Error::ConditionFailed(_)) => {}
                     Err(error) => return Err(io::Error::other(error)),
                 }
             } else if change_count > OBSERVED_CHANGE_COUNT_MAX {
@@ -75,7 +74,7 @@ impl LocalLocks {
                         "another mount has taken over --local-locks, so this mount's locks are void",
                     );
                 }
-                Err(error) => drop(report_error(error)),
+                Err(error) => print_error(error),
             }
         }
     }
@@ -87,7 +86,7 @@ impl LocalLocks {
 
     /// Waits for a renewal if the lease has expired, for as long as for any reply of the pool.
     pub(crate) async fn wait_for_lease(&self) -> Result<(), Errno> {
-        let duration = self.file_system.get_container().get_pool().get_session().get_options().timeout;
+        let duration = self.container.get_pool().get_session().get_options().timeout;
         let mut expiry_time = self.expiry_time.subscribe();
         let is_valid = timeout(duration, expiry_time.wait_for(|&time| Instant::now() < time)).await.is_ok();
         if !is_valid {
@@ -96,13 +95,13 @@ impl LocalLocks {
         if is_valid { Ok(()) } else { Err(Errno::EIO) }
     }
 
-    /// Returns `false` if the lease is a successor's. A rollback can have removed it, or restored a predecessor's.
-    async fn replace_lease(&self, is_released: bool) -> Result<bool, FileError> {
-        let stored = self.file_system.read_lock_lease().await?;
+    /// Returns `false` if the lease is a successor's. A rollback can have restored a predecessor's.
+    async fn replace_lease(&self, is_released: bool) -> Result<bool, Error> {
+        let stored = self.container.read_lock_lease().await?;
         if stored.as_ref().is_some_and(|stored| stored.value.acquisition_time > self.acquisition_time) {
             return Ok(false);
         }
         let lease = LockLease { acquisition_time: self.acquisition_time, is_released };
-        self.file_system.put_lock_lease(stored.map(|stored| stored.epoch), lease).await.and(Ok(true))
+        self.container.put_lock_lease(stored.map(|stored| stored.epoch), lease).await.and(Ok(true))
     }
 }

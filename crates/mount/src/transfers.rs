@@ -13,7 +13,7 @@ use crate::exit_lock::ExitGuard;
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_cancellable, run_query, wait_for_interruption};
 use crate::notifications::KernelNotifier;
-use crate::state::{MountState, TRANSFER_BYTES, print_error};
+use crate::state::{MountState, print_error};
 use crate::write_calls::PartialCall;
 
 /// Where the kernel puts the bytes of a read.
@@ -37,9 +37,6 @@ pub(crate) enum WriteTarget {
 
 /// A request with at least this length may have all of its 256 pages, so its call may have further bytes.
 const FULL_REQUEST_BYTES_MIN: usize = 255 * 4096 + 1;
-
-/// The call of a queued request of up to this length is not identified, which would double the time of short writes.
-const UNIDENTIFIED_QUEUED_BYTES_MAX: usize = 64 << 10;
 
 /// An append whose last request was full, and whose call has an unknown length.
 #[derive(Clone, Copy)]
@@ -111,13 +108,6 @@ impl Inode {
     }
 }
 
-/// Returns whether the first request of a queued call ends inside one of the call's parts of [`TRANSFER_BYTES`].
-async fn is_divided_part(context: &RequestContext, request_bytes: usize) -> bool {
-    request_bytes > UNIDENTIFIED_QUEUED_BYTES_MAX
-        && request_bytes != TRANSFER_BYTES as usize
-        && has_further_bytes(context, request_bytes).await
-}
-
 impl MountState {
     pub(crate) fn is_disconnected(&self) -> bool {
         self.notifier.get().is_some_and(KernelNotifier::is_disconnected)
@@ -138,7 +128,8 @@ impl MountState {
         let repetition = if previous.is_some() { Repetition::Unsafe } else { Repetition::Safe };
         let is_queued = self.is_queued_write(open_flags);
         let find_call = async {
-            let is_required = !is_queued || previous.is_some() || is_divided_part(context, request.len()).await;
+            // Only a whole call may be skipped: a later request would otherwise be taken for the call's first.
+            let is_required = !is_queued || previous.is_some() || has_further_bytes(context, request.len()).await;
             Ok(if is_required { find_write_call(context, inode.get_number()).await } else { None })
         };
         let call = run_cancellable(context, repetition, find_call).await?;

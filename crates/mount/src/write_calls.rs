@@ -53,11 +53,13 @@ impl PartialCall {
         request: &Bytes,
     ) -> (Option<Self>, Bytes) {
         let Some(&call) = call.filter(|call| !call.has_other_target) else { return (None, request.clone()) };
-        let Some(ranges) = call.list_ranges(state).await else { return (None, request.clone()) };
-        let total_bytes = sum_lengths(&ranges);
+        let ranges = call.list_ranges(state).await;
+        // A call of unknown length is recorded too, so that its next request is not taken for its first.
+        let total_bytes = ranges.as_deref().map_or(CALL_BYTES_LIMIT, sum_lengths);
         let partial_call =
             Self { call, next_offset: offset, remaining_bytes: total_bytes, is_committed: false, reply_guard: None };
         if total_bytes > request.len()
+            && let Some(ranges) = ranges
             && let Some(bytes) = call.copy_data(state, offset, ranges, total_bytes).await
             // They differ if the call goes to a file system above this one that transforms its bytes.
             && bytes.starts_with(request)
