@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_archive::Record;
-use epochstore_client::{ArrayDefinition, Result, StreamId};
+use epochstore_client::{ArrayDefinition, Error, Result, StreamId};
+use epochstore_protocol::{decode, encode_into};
 use serde::{Deserialize, Serialize};
 
 use super::arrays::StoredBox;
 use crate::record::{decode_record, encode_record};
 
 pub(super) const ARCHIVE_KIND: &str = "checkpoint";
+/// Covers the stored units too, which an import does not decode. Raise it whenever an earlier release cannot read them.
+const DESCRIPTION_VERSION: u8 = 2;
 
 /// What every part of an import needs.
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,7 +67,17 @@ pub(super) type AttemptValues = Vec<Vec<(Bytes, Bytes)>>;
 
 impl Description {
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        decode_record(bytes)
+        match bytes {
+            [1..=DESCRIPTION_VERSION, body @ ..] => Ok(decode(body)?),
+            _ => Err(Error::Malformed(format!(
+                "the archive's checkpoint has format version {:?}; this release reads versions 1 to {DESCRIPTION_VERSION}",
+                bytes.first()
+            ))),
+        }
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        encode_into(self, vec![DESCRIPTION_VERSION]).into()
     }
 }
 

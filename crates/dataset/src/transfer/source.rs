@@ -19,7 +19,7 @@ use crate::attempt_record::{INTACT_AKEY, load_begin_time};
 use crate::format::{MANIFEST_AKEY, ManifestHead, compute_digest, open_attempt_object};
 use crate::incremental::history::list_owned_arrays;
 use crate::names::INCREMENTAL_PREFIX;
-use crate::record::{encode_record, open_run_object};
+use crate::record::open_run_object;
 use crate::run::index_checkpoints;
 use crate::strings::BLOB_AKEY_PREFIX;
 use crate::{CheckpointInfo, CheckpointReader};
@@ -119,7 +119,7 @@ impl Source {
             file_count: self.plan.get_file_count(),
             kind: ARCHIVE_KIND.to_owned(),
             title: format!("the checkpoint with step={step} and id={source_id} of run {run}"),
-            description: encode_record(&self.description).into(),
+            description: self.description.encode(),
         }
     }
 
