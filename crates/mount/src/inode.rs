@@ -243,7 +243,7 @@ impl Inode {
         queue.map_or(Ok(()), |queue| queue.check_failure().map_err(report_error))
     }
 
-    /// Returns whether a descriptor's queue has failed, and no write, sync or close has returned that.
+    /// Returns whether a descriptor's queue has failed, and no write or sync has returned that.
     pub(crate) fn has_unreported_loss(&self) -> bool {
         let state = self.open_state.lock();
         let mut queues = state.descriptors.values().filter_map(|descriptor| descriptor.queue.as_ref());

@@ -661,7 +661,7 @@ impl AsyncFilesystem for Operations {
     ) -> Result<()> {
         let inode = self.state.get_inode(number)?;
         if inode.get_queue(handle)?.has_unsynced_writes() {
-            let _ = self.state.commit_queue(&inode, handle).await;
+            let _ = self.state.sync_queue(&inode, handle).await;
         }
         self.state.remove_descriptor(&inode, handle).await;
         Ok(())
@@ -671,7 +671,7 @@ impl AsyncFilesystem for Operations {
         let inode = self.state.get_inode(number)?;
         let node = inode.node;
         let sync = |state: Arc<MountState>| async move {
-            state.commit_queue(&inode, handle).await?;
+            state.sync_queue(&inode, handle).await?;
             state.check_lost_writes(inode.node)?;
             inode.invalidate_caches().await;
             state.read_attributes(&inode).await?;

@@ -87,8 +87,13 @@ impl MountState {
             return Ok(());
         }
         inode.wait_for_writes().await;
-        let Err(errno) = inode.check_queue(handle) else { return Ok(()) };
-        // The loss now counts as reported.
+        inode.check_queue(handle)
+    }
+
+    /// Like [`Self::commit_queue`], but a loss then counts as reported. A flush must not use this: the kernel also sends
+    /// one for a descriptor that a child has inherited, and discards its result.
+    pub(crate) async fn sync_queue(&self, inode: &Inode, handle: FileHandle) -> Result<()> {
+        let Err(errno) = self.commit_queue(inode, handle).await else { return Ok(()) };
         let _ = inode.get_queue(handle)?.sync_writes().await;
         Err(errno)
     }
