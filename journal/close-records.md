@@ -25,9 +25,9 @@ Such a program is now [refused](bugs/checkpoints/worker-death-between-blocks.md)
 | limit | a correct program with the same records | what a refusal would break |
 |---|---|---|
 | No count, and a worker dies before its overwrite. | Dask with an idle worker, or a serial program that forks for another purpose. | Requiring a count refuses both. Refusing overlaps refuses halos, and still misses attributes and new variables. |
-| A count omits a writer, and a restore loses all its traces (`restore_drops_uncounted_writer`). | An exact count after a plain restart, during which the owner sent no request. | Refusing every start loses the attempts of MPI jobs in a power loss. Refusing surplus writers breaks a job that exports the MPI helper's handle, whose count it cannot set. |
+| A count omits a writer, and a restore loses all its traces while the owner is suspended (`restore_beside_suspended_owner_drops_writer`). | An exact count after a plain restart. | Refusing every start loses the attempts of MPI jobs in a power loss. Refusing surplus writers breaks a job that exports the MPI helper's handle, whose count it cannot set. |
 
-Extent lookups return no epochs, so the commit cannot tell a rewritten incremental variable from its base (`uncounted_rewrite_is_refused`).
+Extent lookups return no epochs, so writers without a count [record their puts](bugs/incremental/uncounted-rewrite.md) of incremental variables.
 
 **Corrections.** A counted rank without puts stored nothing at its flush, so its close after a barrier raced with the commit. It now
 flushes an empty stream. Full coverage also hid the faults of older cases: three passed on a build that ignored open, failed and
@@ -45,5 +45,5 @@ commit took 0.53 CPU s. `check_coverage` in a new process then computed the unio
 | 40,000 boxes with halos | 0.19 s | 41 MiB |
 | 10 million scattered points, 1% of them shared | 6.3 s | 453 MiB |
 
-One rank's 40 million overlapping points take 689 MiB in the owner without a count, and 41 MiB with one
-(`uncounted_commit_loads_overlapping_points`). A bitmap that is filled stream by stream could bound that; it was not tried.
+One rank's 40 million overlapping points took 689 MiB in the owner without a count, and 41 MiB with one. Such lists now fill a
+[bitmap](bugs/checkpoints/commit-memory.md).

@@ -31,6 +31,5 @@ They were compared by reasoning.
 ## Limits
 
 A `set_retention` that fails or is killed can have stored its setting without the fence. So `get_retention`
-[raises the fence too](bugs/checkpoints/killed-keep.md). With a read-only credential it cannot, and a delayed deletion can still follow the
-earlier count after it has returned the new one. The fences are not in the servers'
+[raises the fence too](bugs/checkpoints/killed-keep.md), with any credential. The fences are not in the servers'
 copies of the catalog, so `pool recover` loses those of lost log entries.

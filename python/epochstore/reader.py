@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from epochstore import _native
+from epochstore._attachments import record_attachment, record_open
 from epochstore._indexing import (
     BoxSelection,
     Hyperslab,
@@ -43,20 +44,6 @@ _BOUNDING_BYTES_MAX = 256 << 20
 # Upper bound of the variables that stay open for unpickled handles, of which Dask makes one per task.
 _ATTACHED_VARIABLE_COUNT_MAX = 1024
 
-# By id, step and epoch, the handle of each checkpoint that this process has attached. `None` if it opened that first.
-_attached_handles: dict[tuple[int, int, int], bytes | None] = {}
-
-
-def list_attached_handles() -> list[bytes]:
-    """Return the handles of the checkpoints that other processes have opened, and that this one has used."""
-    return [handle for handle in list(_attached_handles.values()) if handle is not None]
-
-
-def _attach_reader(pool: _native.Pool, handle: bytes) -> _native.Reader:
-    native = pool.attach_reader(handle)
-    _attached_handles.setdefault(native.get_identity(), handle)
-    return native
-
 
 class Coverage(NamedTuple):
     """How much of a variable was written."""
@@ -85,7 +72,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     def __init__(self, pool: Pool, native: _native.Reader) -> None:
         self.pool = pool
         self.id, self.step, self.epoch = identity = native.get_identity()
-        _attached_handles.setdefault(identity, None)
+        record_open(identity)
         self._handle = native.export_handle()
         self._variable_names: dict[str, None] | None = None
         self._attributes: dict[str | None, dict[str, Any]] | None = None
@@ -171,7 +158,11 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return f"<epochstore.Checkpoint step={self.step} id={self.id} epoch={self.epoch}>"
 
     def _attach_native(self) -> _native.Reader:
-        return _attach_reader(self.pool._get_native(), self._handle)
+        self._record_use()
+        return self.pool._get_native().attach_reader(self._handle)
+
+    def _record_use(self) -> None:
+        record_attachment((self.id, self.step, self.epoch), self._handle)
 
     def _load_variable_names(self) -> dict[str, None]:
         if self._variable_names is None:
@@ -210,7 +201,7 @@ os.register_at_fork(before=_finish_gets_before_fork)
 
 @functools.lru_cache(_ATTACHED_VARIABLE_COUNT_MAX)
 def _attach_variable(pool: _native.Pool, handle: bytes, name: str) -> _native.VariableReader:
-    return _attach_reader(pool, handle).open_variable(name)
+    return pool.attach_reader(handle).open_variable(name)
 
 
 class Variable(VariableProperties, Handle[_native.VariableReader]):
@@ -285,6 +276,7 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
 
     def _attach_native(self) -> _native.VariableReader:
         self._is_copy = True
+        self.checkpoint._record_use()
         return _attach_variable(self.checkpoint.pool._get_native(), self.checkpoint._handle, self.name)
 
     def _read_into(self, key: Any, output: NDArray[Any], is_blocking: bool) -> None:

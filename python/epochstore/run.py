@@ -9,9 +9,10 @@ from typing import Any
 
 from epochstore import _native
 from epochstore._arguments import build_selector, check_integer, check_step
+from epochstore._attachments import apply_attachments
 from epochstore.container import Container
 from epochstore.errors import InvalidArgumentError
-from epochstore.reader import Checkpoint, list_attached_handles
+from epochstore.reader import Checkpoint
 from epochstore.transfer import Part, Transfer, build_options, convert_directory
 from epochstore.writer import CheckpointInfo, CheckpointWriter
 
@@ -60,9 +61,10 @@ class Run(Container):
         if no_base and (base_step is not None or base_id is not None):
             raise InvalidArgumentError(f"no_base=True excludes {base_step=} and {base_id=}")
         base = None if no_base else build_selector(base_step, base_id)
-        if handles := list_attached_handles():
-            self._get_native().record_attached_readers(handles)
+        attachments = apply_attachments(self._get_native())
         native = self._get_native().begin_checkpoint(step, base, bool(all_ranks_define))
+        for attachment in attachments:
+            attachment.attempt_id = native.get_id()
         if writer_count is not None:
             native.set_writer_count(writer_count)
         return CheckpointWriter(self.pool, step, native)

@@ -27,6 +27,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from epochstore import _native
 from epochstore._arguments import check_integer, check_shape, convert_seconds
+from epochstore._attachments import record_commit
 from epochstore._conversion import convert_values
 from epochstore._indexing import (
     BoxSelection,
@@ -115,7 +116,9 @@ class PendingCommit:
                         f"the commit is still pending after {timeout=} s: data is in flight, or a writer has not called"
                         " start_shared_commit(); wait again, or abort it in the process that began it"
                     )
-                return CheckpointInfo(*self._writer.commit())
+                info = CheckpointInfo(*self._writer.commit())
+                record_commit(info.id)
+                return info
         except KeyboardInterrupt:
             get_process_state().has_interrupted_commit = True
             raise

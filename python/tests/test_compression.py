@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import itertools
 import pickle
 import signal
 
@@ -102,6 +104,31 @@ def test_settings_decide_the_stored_bytes(local_pool: LocalPool, run: epochstore
     rows = {row[0]: row for row in map(str.split, description.splitlines()) if row}
     assert rows["constant-none"][-4:] == ["1.00", "-,", "compression", "none"]
     assert rows["repeating-max"][-4] == f"{repeating.nbytes / sizes['repeating-max']:.2f}"
+
+
+@pytest.mark.parametrize("compression", ["none", "max"])
+@pytest.mark.parametrize("has_workers", [False, True])
+def test_stored_sizes_omit_freed_units(run: epochstore.Run, compression: str, has_workers: bool) -> None:
+    generator, element_count = np.random.default_rng(1), 3 << 19
+    with run.begin_checkpoint(1) as checkpoint:
+        for name in ("kept", "first", "second"):
+            checkpoint.define(name, element_count + len(name), "u8", compression=compression)
+        for names in (["first", "second", "kept"], ["second", "first"], ["second", "first"]):
+            with (
+                pickle.loads(pickle.dumps(checkpoint)) if has_workers else contextlib.nullcontext(checkpoint) as writer
+            ):
+                for name in names:
+                    values = generator.integers(0, 1 << 32, element_count + len(name), "u8")
+                    # The first puts are small enough to share blocks.
+                    for start, end in itertools.pairwise([0, 50, 100, 150, len(values)]):
+                        writer[name][start:end] = values[start:end]
+                writer.flush()
+    with run.open_checkpoint() as reader:
+        sizes = reader.load_stored_sizes()
+    [info] = run.list_checkpoints()
+    assert info.stored_bytes is not None
+    assert sum(sizes.values()) <= info.stored_bytes < sum(sizes.values()) + 50_000
+    assert all(0.99 * sizes["kept"] < size < 2 * sizes["kept"] for size in sizes.values()), sizes
 
 
 def test_quota_counts_stored_bytes(local_pool: LocalPool, run: epochstore.Run) -> None:

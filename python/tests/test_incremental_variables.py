@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import contextlib
 import itertools
+import multiprocessing
 import pickle
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
@@ -222,20 +224,22 @@ def test_fill_attribute_may_change_if_no_value_does(run: epochstore.Run) -> None
     assert run.open_checkpoint(3)["total"][:].tolist() == [2, 1, 3, 3, 3, 3]
 
 
-def test_array_that_precedes_the_acquisition_is_refused(run: epochstore.Run) -> None:
+def test_array_that_precedes_the_acquisition_is_removed(run: epochstore.Run) -> None:
     first = run.begin_checkpoint(1)
     with pickle.loads(pickle.dumps(first)) as worker:
         worker.define("field", 4, "i4")[:] = 1
         worker.flush()
         commit = first.start_commit()
         second = run.begin_checkpoint(2)
-    # On a loaded host, the commit's wait for the worker can time out. The array is refused in either case.
+    # On a loaded host, the commit's wait for the worker can time out. The array is removed in either case.
     with contextlib.suppress(epochstore.ConditionFailedError):
         commit.wait()
-    run.open_array("incremental/other", create=True)
-    with pytest.raises(epochstore.ConditionFailedError, match="ended attempt"), second:
-        second.define("total", 6, "i4", incremental=True)
-    write_element(run, 2)
+    for name in ("other", "total"):
+        run.open_array(f"incremental/{name}", create=True)
+    with second:
+        second.define("total", 6, "i4", incremental=True)[2] = 2
+    assert run.open_checkpoint(2)["total"][:].tolist() == [0, 0, 2, 0, 0, 0]
+    assert run.list_arrays("incremental/") == ["incremental/total"]
 
 
 def test_restart_inherits_no_array_that_the_manifest_lacks(run: epochstore.Run) -> None:
@@ -266,6 +270,61 @@ def test_only_an_attempt_changes_an_incremental_array(run: epochstore.Run) -> No
     with run.begin_checkpoint(2) as checkpoint:
         checkpoint.define("flags", 4, "u1", incremental=True)[3] = 2
     assert run.open_checkpoint(2)["flags"][:].tolist() == [1, 1, 1, 2]
+
+
+def test_attempt_without_a_writer_count_may_rewrite_but_not_continue_a_variable(run: epochstore.Run) -> None:
+    def write_parts(step: int, owner_key: slice, worker_indexes: list[int]) -> None:
+        with run.begin_checkpoint(step) as checkpoint:
+            checkpoint.define("total", 6, "i4", incremental=True)[owner_key] = step
+            for indexes in (worker_indexes[::2], worker_indexes[1::2]):
+                with pickle.loads(pickle.dumps(checkpoint)) as worker:
+                    worker["total"].put_many(indexes, 1, [step] * len(indexes))
+
+    write_element(run, 1)
+    write_parts(2, slice(0, 6, 2), [0, 1, 3, 5])
+    with pytest.raises(epochstore.ConditionFailedError, match="may have elements of its base"):
+        write_parts(3, slice(0, 6, 2), [0, 1, 2, 3])
+    assert run.open_checkpoint()["total"][:].tolist() == [2] * 6
+
+
+@pytest.mark.parametrize("deleted_steps", [(1, 2), (2, 1)])
+def test_deletion_frees_a_restored_array_but_not_that_of_an_attempt(
+    run: epochstore.Run, deleted_steps: tuple[int, int]
+) -> None:
+    write_element(run, 1)
+    run.create_snapshot("first")
+    run.begin_checkpoint(2).commit()
+    run.roll_back("first")
+    for step in deleted_steps:
+        run.delete_checkpoint(step)
+    assert run.list_arrays("incremental/") == []
+    run.begin_checkpoint(3, no_base=True).commit()
+    with run.begin_checkpoint(4) as checkpoint:
+        checkpoint.define("total", 6, "i4", incremental=True)[:] = 4
+        checkpoint.flush()
+        run.delete_checkpoint(3)
+    assert run.open_checkpoint(4)["total"][:].tolist() == [4] * 6
+
+
+def continue_from_copies(run_name: str, pool_path: str, step: int, copies: list[bytes]) -> None:
+    for copy in copies:
+        pickle.loads(copy)[:]
+    write_element(epochstore.connect(pool_path).container(run_name), step)
+
+
+def test_only_a_commit_ends_the_use_of_a_pickled_checkpoint(run: epochstore.Run) -> None:
+    def submit_step(step: int, *restart_steps: int) -> None:
+        copies = [pickle.dumps(run.open_checkpoint(restart_step)["total"]) for restart_step in restart_steps]
+        executor.submit(continue_from_copies, run.name, run.pool.path, step, copies).result()
+
+    write_element(run, 1)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        submit_step(2, 1)
+        submit_step(3, 2)
+        with pytest.raises(epochstore.ConditionFailedError, match="step 3 is newer"):
+            submit_step(4, 1)
+        with pytest.raises(epochstore.ConditionFailedError, match="both step 1 and step 3"):
+            submit_step(4, 3)
 
 
 def test_pickled_run_keeps_the_position(run: epochstore.Run) -> None:

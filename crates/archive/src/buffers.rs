@@ -10,18 +10,25 @@ const FREE_BYTES_MAX: usize = 64 << 20;
 
 /// The free buffers of one transfer.
 #[derive(Clone, Default)]
-pub(crate) struct BufferPool(Arc<Mutex<Vec<Vec<u8>>>>);
+pub(crate) struct BufferPool {
+    buffers: Arc<Mutex<Vec<Vec<u8>>>>,
+    free_bytes_max: usize,
+}
 
 struct SharedBuffer(Vec<u8>, BufferPool);
 
 impl BufferPool {
+    pub(crate) fn new(free_bytes_max: usize) -> Self {
+        Self { buffers: Arc::default(), free_bytes_max: free_bytes_max.min(FREE_BYTES_MAX) }
+    }
+
     /// Returns an empty buffer with a capacity of at least `byte_count`.
     pub(crate) fn take_buffer(&self, byte_count: usize) -> Vec<u8> {
         if byte_count < CAPACITY_STEP_BYTES {
             return Vec::with_capacity(byte_count);
         }
         let capacity = byte_count.next_multiple_of(CAPACITY_STEP_BYTES);
-        let mut buffers = self.0.lock().expect("no holder panics");
+        let mut buffers = self.buffers.lock().expect("no holder panics");
         match buffers.iter().rposition(|buffer| (capacity..=capacity + capacity / 4).contains(&buffer.capacity())) {
             Some(index) => buffers.remove(index),
             None => Vec::with_capacity(capacity),
@@ -47,9 +54,9 @@ impl AsRef<[u8]> for SharedBuffer {
 impl Drop for SharedBuffer {
     fn drop(&mut self) {
         self.0.clear();
-        let mut buffers = self.1.0.lock().expect("no holder panics");
+        let mut buffers = self.1.buffers.lock().expect("no holder panics");
         buffers.push(std::mem::take(&mut self.0));
-        while buffers.iter().map(Vec::capacity).sum::<usize>() > FREE_BYTES_MAX {
+        while buffers.iter().map(Vec::capacity).sum::<usize>() > self.1.free_bytes_max {
             buffers.remove(0);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochstore_client::{MemoryAccount, MemoryCharge, MemoryUse, run_blocking_call};
 use epochstore_protocol::{Error, Result};
 use futures::future::BoxFuture;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -18,6 +19,10 @@ const BUFFER_BYTES: usize = 128 << 20;
 const RECORD_BYTES_MIN: usize = 256 << 10;
 /// One file's sync then overlaps the others' transfers, and their copies use several cores.
 const CONCURRENT_FILE_COUNT: usize = 4;
+/// A file reads a batch before it charges it, so each takes this much of the process's memory bound.
+const FILE_BOUND_BYTES: usize = 64 << 20;
+/// The free buffers take at most one part in this many of that bound.
+const FREE_BOUND_DIVISOR: usize = 8;
 /// One blocking call reads or writes records of about this many bytes.
 const BATCH_BYTES: usize = 4 << 20;
 
@@ -25,6 +30,8 @@ const BATCH_BYTES: usize = 4 << 20;
 #[derive(Clone)]
 pub struct Pipeline {
     budget: Arc<Semaphore>,
+    account: Arc<MemoryAccount>,
+    concurrent_file_count: usize,
     buffers: BufferPool,
     progress: Arc<Progress>,
 }
@@ -53,6 +60,7 @@ enum PendingRecord {
 
 /// Holds a record's memory.
 pub(crate) struct Receipt {
+    _charge: MemoryCharge,
     _permit: OwnedSemaphorePermit,
     progress: Arc<Progress>,
     progress_bytes: u64,
@@ -76,7 +84,7 @@ fn unwrap_task_result<T>(result: Result<Result<T>, JoinError>) -> Result<T> {
 
 /// Runs `call` on a thread that may block.
 pub async fn run_blocking<T: Send + 'static>(call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    unwrap_task_result(tokio::task::spawn_blocking(call).await)
+    run_blocking_call(call).await?
 }
 
 impl Receipt {
@@ -86,9 +94,17 @@ impl Receipt {
 }
 
 impl Pipeline {
-    /// Returns a pipeline that counts its finished records in `progress`.
-    pub fn new(progress: Arc<Progress>) -> Self {
-        Self { budget: Arc::new(Semaphore::new(BUFFER_BYTES)), buffers: BufferPool::default(), progress }
+    /// Returns a pipeline that counts its finished records in `progress`. Fails if a resource limit leaves too little memory.
+    pub fn new(progress: Arc<Progress>) -> Result<Self> {
+        let account = MemoryAccount::new(MemoryUse::QueuedWrites, 0);
+        let bound_bytes = account.measure_bound_bytes()?;
+        Ok(Self {
+            budget: Arc::new(Semaphore::new(BUFFER_BYTES)),
+            account,
+            concurrent_file_count: (bound_bytes / FILE_BOUND_BYTES).clamp(1, CONCURRENT_FILE_COUNT),
+            buffers: BufferPool::new(bound_bytes / FREE_BOUND_DIVISOR),
+            progress,
+        })
     }
 
     /// Runs `transfer_file` for each of `files`, for a few at once, and stops at the first failure.
@@ -97,7 +113,7 @@ impl Pipeline {
         files: Vec<u32>,
         transfer_file: impl FnMut(u32) -> F,
     ) -> Result<()> {
-        stream::iter(files).map(transfer_file).buffer_unordered(CONCURRENT_FILE_COUNT).try_collect().await
+        stream::iter(files).map(transfer_file).buffer_unordered(self.concurrent_file_count).try_collect().await
     }
 
     /// Runs `loads` concurrently, and returns their records in order.
@@ -139,7 +155,8 @@ impl Pipeline {
     async fn reserve_memory(&self, memory_bytes: u64, progress_bytes: u64) -> Receipt {
         let byte_count = (memory_bytes as usize).clamp(RECORD_BYTES_MIN, BUFFER_BYTES) as u32;
         let permit = self.budget.clone().acquire_many_owned(byte_count).await.expect("the semaphore is never closed");
-        Receipt { _permit: permit, progress: self.progress.clone(), progress_bytes }
+        let _charge = self.account.charge_bytes(byte_count as usize).await;
+        Receipt { _charge, _permit: permit, progress: self.progress.clone(), progress_bytes }
     }
 }
 

@@ -32,7 +32,7 @@ fn build_load(result: Result<Record>) -> RecordLoad {
 
 /// Returns the count of missing files.
 async fn write_part(directory: &Path, id: u8, part: Part) -> Result<u32> {
-    let (archive, pipeline) = (Archive::create(directory, build_header(id)).await?, Pipeline::new(Arc::default()));
+    let (archive, pipeline) = (Archive::create(directory, build_header(id)).await?, Pipeline::new(Arc::default())?);
     let write_file = |file| {
         archive.write_file(
             file,
@@ -44,7 +44,7 @@ async fn write_part(directory: &Path, id: u8, part: Part) -> Result<u32> {
 }
 
 async fn read_archive(directory: &Path) -> Result<()> {
-    let (archive, pipeline) = (Archive::open(directory, KIND).await?, Pipeline::new(Arc::default()));
+    let (archive, pipeline) = (Archive::open(directory, KIND).await?, Pipeline::new(Arc::default())?);
     assert_eq!(archive.get_header(), &build_header(1));
     for file in 0..FILE_COUNT {
         let records = Mutex::new(Vec::new());
@@ -104,7 +104,7 @@ async fn failed_load_leaves_no_file() {
     let archive = Archive::create(directory.path(), build_header(1)).await.unwrap();
     let loads = [Ok(Record { key: Bytes::new(), payload: vec![] }), Err(Error::Aborted)].into_iter().map(build_load);
     assert_eq!(
-        archive.write_file(0, Pipeline::new(Arc::default()).load_records(stream::iter(loads.map(Ok)))).await,
+        archive.write_file(0, Pipeline::new(Arc::default()).unwrap().load_records(stream::iter(loads.map(Ok)))).await,
         Err(Error::Aborted)
     );
     assert_eq!(list_names(directory.path()), ["header"]);

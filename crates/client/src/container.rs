@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::pool::ContainerKey;
-use crate::{Error, Pool, Result};
+use crate::{Error, Pool, Result, WriteLog};
 
 /// An open container: a namespace of arrays and objects with common snapshots.
 #[derive(Clone, Debug)]
@@ -21,6 +21,7 @@ pub struct Container {
     handle: Arc<ContainerHandle>,
     has_idempotent_writes: bool,
     required_snapshot: Option<Arc<RequiredSnapshot>>,
+    write_log: Option<Arc<WriteLog>>,
 }
 
 /// See [`Container::with_required_snapshot`].
@@ -53,7 +54,12 @@ impl Container {
     pub fn from_record(pool: &Pool, record: &ContainerRecord) -> Self {
         let ContainerRecord { id, ref name, options, .. } = *record;
         let handle = ContainerHandle { pool: pool.get_id(), id, name: name.clone(), options, fence_token: None };
-        Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false, required_snapshot: None }
+        Self::new(pool, handle)
+    }
+
+    fn new(pool: &Pool, handle: ContainerHandle) -> Self {
+        let (has_idempotent_writes, required_snapshot, write_log) = Default::default();
+        Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes, required_snapshot, write_log }
     }
 
     pub(crate) fn from_handle(pool: &Pool, handle: ContainerHandle) -> Result<Self> {
@@ -65,7 +71,7 @@ impl Container {
                 pool.get_id()
             )));
         }
-        Ok(Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false, required_snapshot: None })
+        Ok(Self::new(pool, handle))
     }
 
     /// Returns the pool.
@@ -117,6 +123,12 @@ impl Container {
         Self { has_idempotent_writes: true, ..self }
     }
 
+    /// Returns a handle that records its writes in `write_log`. Exported handles do not have this property.
+    #[doc(hidden)]
+    pub fn with_write_log(self, write_log: Arc<WriteLog>) -> Self {
+        Self { write_log: Some(write_log), ..self }
+    }
+
     /// Returns a handle for reading the snapshot at `epoch`, which was found while the pool had `restored_version`. After a
     /// later restore or accepted loss, its reads fail with [`Error::DataUnreadable`] unless that snapshot still exists.
     /// Exported handles do not have this property.
@@ -166,7 +178,7 @@ impl Container {
     ) -> Result<Epoch> {
         let byte_count = operations.iter().map(WriteOperation::get_data_bytes).sum();
         let write = self.build_write(operations, self.handle.options.choose_redundancy(byte_count));
-        Ok(self.get_session().write_with_validator(write, predecessor, validator).await?)
+        self.send_write(write, predecessor, validator).await
     }
 
     pub(crate) async fn commit_with_redundancy(
@@ -174,7 +186,22 @@ impl Container {
         operations: Vec<WriteOperation>,
         redundancy: Redundancy,
     ) -> Result<Epoch> {
-        Ok(self.get_session().write(self.build_write(operations, redundancy)).await?)
+        self.send_write(self.build_write(operations, redundancy), None, None).await
+    }
+
+    async fn send_write(
+        &self,
+        write: Write,
+        predecessor: Option<Predecessor>,
+        validator: Option<HandleValidator>,
+    ) -> Result<Epoch> {
+        // An empty write returns an epoch that no commit needs to have.
+        let write_log = self.write_log.as_ref().filter(|_| !write.operations.is_empty());
+        let session = self.get_session();
+        let initial_branch = write_log.and_then(|_| session.get_cold_start_branch());
+        let epoch = session.write_with_validator(write, predecessor, validator).await?;
+        write_log.inspect(|write_log| write_log.record_write(session, initial_branch, epoch));
+        Ok(epoch)
     }
 
     fn build_write(&self, operations: Vec<WriteOperation>, redundancy: Redundancy) -> Write {

@@ -212,6 +212,23 @@ impl Container {
         Ok(names.iter().map(|name| epochs.get(name.as_ref()).copied()).collect())
     }
 
+    /// Deletes `array`, unless its name no longer exists or belongs to another array.
+    #[doc(hidden)]
+    pub async fn delete_same_array(&self, array: &Array) -> Result<()> {
+        let (name, mut timer) = (array.get_name(), self.get_pool().start_retry_timer());
+        while let Some(entry) = self.find_entry(name, &ReadPosition::Latest).await?.value
+            && entry.value.object == array.get_object()
+        {
+            let mut operations = vec![self.build_name_condition(name, Some(entry.epoch)), self.build_name_punch(name)];
+            operations.extend(self.build_destruction(&entry.value));
+            match self.commit_operations(operations).await {
+                Err(Error::ConditionFailed(_)) if timer.wait_for_retry().await => {}
+                result => return result.map(drop),
+            }
+        }
+        Ok(())
+    }
+
     /// Looks up a name at `epoch`, or in the latest state, in a request shared with concurrent callers.
     pub(crate) async fn find_shared_entry(
         &self,
@@ -310,7 +327,7 @@ impl Container {
                 let akey = Bytes::copy_from_slice(&record.object.0.to_be_bytes());
                 operations.push(build_put_operation(ValueKey { object, dkey, akey }, value));
             }
-            match self.commit_operations(operations).await {
+            match self.commit_creation(name, operations).await {
                 Ok(epoch) => return Ok(Versioned { epoch, value: Versioned { epoch, value: record } }),
                 Err(error @ Error::ConditionFailed(_)) => last_error = Some(error),
                 Err(error @ Error::OutcomeUnknown(_)) => (last_error, may_be_created) = (Some(error), true),

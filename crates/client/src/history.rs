@@ -155,7 +155,7 @@ impl Container {
                 operations.extend(self.build_destruction(&replacement));
             }
         }
-        self.commit_operations(operations).await
+        self.commit_names(names, operations).await
     }
 
     /// Lists, in ascending order, what differs between the state at the epoch `base` and the later one at `target`.

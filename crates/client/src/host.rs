@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
+use std::panic::AssertUnwindSafe;
 
 use epochstore_transport::{create_thread_builder, get_thread_stack_bytes};
 use tokio::runtime::{Builder, Runtime};
@@ -110,6 +111,23 @@ pub fn start_runtime(worker_count: usize, configure: impl FnOnce(&mut Builder)) 
     // Tokio panics if it cannot start its first thread.
     let _ = create_thread_builder("epochstore").spawn(|| ()).map_err(describe_error)?.join();
     builder.build().map_err(describe_error)
+}
+
+/// Runs `call` on a thread that may block, or on the current one if the process cannot start another.
+pub async fn run_blocking_call<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    // Tokio panics if it cannot start a thread.
+    let probe = {
+        let _guard = SignalMaskGuard::block_signals();
+        create_thread_builder("epochstore").spawn(|| ())
+    };
+    let Ok(probe) = probe else { return Ok(call()) };
+    let _ = probe.join();
+    let task = std::panic::catch_unwind(AssertUnwindSafe(|| tokio::task::spawn_blocking(call)))
+        .map_err(|_| Error::Io("cannot start a thread; raise RLIMIT_NPROC or pids.max".into()))?;
+    task.await.map_err(|error| match error.try_into_panic() {
+        Ok(payload) => std::panic::resume_unwind(payload),
+        Err(error) => Error::Io(format!("the runtime has stopped: {error}")),
+    })
 }
 
 /// Returns whether this thread can no longer use a runtime. That is so in `atexit` handlers and static destructors.

@@ -37,6 +37,7 @@ mod object;
 mod pool;
 mod read_window;
 mod replacement;
+mod restore_checks;
 pub mod run_settings;
 mod snapshot;
 mod status;
@@ -65,13 +66,15 @@ pub use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse, Predecessor
 pub use epochstore_transport::PoolFile;
 pub use error::{Error, Result};
 pub use history::Difference;
-pub use host::{HostStateGuard, are_thread_locals_destroyed, run_on_new_thread, start_runtime};
+pub use host::{HostStateGuard, are_thread_locals_destroyed, run_blocking_call, run_on_new_thread, start_runtime};
 pub use lock_lease::LockLease;
 pub use maintenance_window::MaintenanceSummary;
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;
 pub use read_window::{ReadExecutor, ReadWindow, WindowPlan};
 pub use replacement::{ArrayReplacement, UnfinishedReplacement};
+#[doc(hidden)]
+pub use restore_checks::{HistoryMonitor, WriteLog};
 pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary, Space};
 pub use stream::{LONG_UNIT_BYTES, STREAM_UNIT_BYTES, Stream, StreamId, StreamReader, UnitLengths};
 pub use support::RetryTimer;

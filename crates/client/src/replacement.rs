@@ -199,7 +199,7 @@ impl ArrayReplacement {
             operations.extend(container.build_destruction(&current.value));
         }
         let was_ambiguous = self.may_be_committed.swap(true, Ordering::SeqCst);
-        let result = container.commit_operations(operations).await;
+        let result = container.commit_names(&[name], operations).await;
         if !matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_))) {
             self.may_be_committed.store(was_ambiguous, Ordering::SeqCst);
         }

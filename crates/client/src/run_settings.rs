@@ -1,6 +1,7 @@
 //! The values that control a run. They are not part of its data, so a rollback must keep some of them.
 
-use epochstore_protocol::{CheckpointId, ObjectId, decode, encode};
+use epochstore_protocol::{CheckpointId, Epoch, ObjectId, decode, encode};
+use epochstore_session::WriteOperation;
 use serde::{Deserialize, Serialize};
 
 use crate::{Container, Error, ReadPosition, Result};
@@ -27,6 +28,9 @@ pub const INCREMENTAL_PREFIX: &str = "incremental/";
 /// The prefix of the arrays of disk formats 1 and 2, each of which is a variable of one attempt.
 pub const ATTEMPT_PREFIX: &str = "attempt/";
 
+/// A container's first beginning raises the directory's fence to this before it searches for arrays with reserved names.
+pub const RESERVED_NAMES_FENCE: u64 = 1;
+
 /// Returns whether the array `name` belongs to an attempt or an incremental variable.
 pub fn is_run_array(name: &[u8]) -> bool {
     match name.strip_prefix(ATTEMPT_PREFIX.as_bytes()).and_then(|rest| rest.split_first_chunk::<16>()) {
@@ -42,15 +46,38 @@ impl Container {
         if self.get_fence_token().is_some() || !is_run_array(name.as_bytes()) {
             return Ok(());
         }
-        let object = self.open_object(RUN_OBJECT)?;
-        match Box::pin(object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest)).await?.value {
-            None => Ok(()),
-            Some(_) => Err(Error::InvalidArgument(format!(
-                "array {name:?} belongs to the checkpoints of run {:?}, and only an attempt may change it; to return to \
-                 older values, begin a checkpoint with an older base",
-                self.get_name()
-            ))),
+        if self.has_beginning().await? { Err(self.build_run_array_error(name)) } else { Ok(()) }
+    }
+
+    /// Commits `operations`, which give `names` to arrays. A reserved name is either seen by the container's first beginning,
+    /// which then fails, or refused.
+    pub(crate) async fn commit_names(&self, names: &[&str], operations: Vec<WriteOperation>) -> Result<Epoch> {
+        let reserved_name = names.iter().find(|name| self.get_fence_token().is_none() && is_run_array(name.as_bytes()));
+        let container = reserved_name.map(|_| self.with_fence_token(RESERVED_NAMES_FENCE - 1));
+        match (container.as_ref().unwrap_or(self).commit_operations(operations).await, reserved_name) {
+            (Err(Error::Fenced { .. }), Some(name)) => Err(self.build_run_array_error(name)),
+            (result, _) => result,
         }
+    }
+
+    /// Like [`Self::commit_names`], for an empty array. A run accepts that, because it refuses all writes to it.
+    pub(crate) async fn commit_creation(&self, name: &str, operations: Vec<WriteOperation>) -> Result<Epoch> {
+        let is_harmless =
+            self.get_fence_token().is_some() || !is_run_array(name.as_bytes()) || self.has_beginning().await?;
+        self.commit_names(if is_harmless { &[] } else { std::slice::from_ref(&name) }, operations).await
+    }
+
+    async fn has_beginning(&self) -> Result<bool> {
+        let object = self.open_object(RUN_OBJECT)?;
+        Ok(Box::pin(object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest)).await?.value.is_some())
+    }
+
+    fn build_run_array_error(&self, name: &str) -> Error {
+        Error::InvalidArgument(format!(
+            "array {name:?} belongs to the checkpoints of run {:?}, and only an attempt may change it; to return to older \
+             values, begin a checkpoint with an older base",
+            self.get_name()
+        ))
     }
 }
 

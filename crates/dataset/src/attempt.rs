@@ -88,6 +88,7 @@ impl Run {
             all_ranks_define,
             is_shared: false.into(),
             writer_count: 1.into(),
+            history_monitor: Default::default(),
             inherited_arrays: ArraySources::new(),
             inherited_variables: InheritedVariables::default(),
             history: plan.continuation.history.clone(),

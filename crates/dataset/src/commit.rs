@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
-use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
+use epochstore_client::{Container, Epoch, Error, HistoryMonitor, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{CatalogVersion, PoolMap, RunMarker};
 use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
 
 use crate::attempt_record::{
     ArrayRemoval, AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt,
@@ -29,7 +30,9 @@ use crate::readability::{check_readable, verify_readable};
 use crate::record::open_run_object;
 use crate::shared_commit::{repeat_result_store, store_result};
 use crate::variable_reader::Storage;
-use crate::write::{CloseRequirements, CloseSet, WriterTable, measure_attempt_age, merge_records, sort_flush_records};
+use crate::write::{
+    ArrayPuts, CloseRequirements, CloseSet, WriterTable, measure_attempt_age, merge_records, sort_flush_records,
+};
 use crate::{CheckpointInfo, CheckpointReader, Run, VariableReader};
 
 /// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
@@ -59,6 +62,8 @@ pub(crate) struct Ownership {
     pub(crate) is_shared: AtomicBool,
     /// The least count of writers that must close, this process included, or [`UNKNOWN_WRITER_COUNT`].
     pub(crate) writer_count: AtomicU32,
+    /// Runs from the export until the end of an attempt with a writer count above 1.
+    pub(crate) history_monitor: Mutex<Option<HistoryMonitor>>,
     pub(crate) inherited_arrays: ArraySources,
     pub(crate) inherited_variables: InheritedVariables,
     pub(crate) history: SharedHistory,
@@ -71,6 +76,13 @@ pub(crate) struct CommitGuard {
 }
 
 impl Ownership {
+    /// Only such an attempt survives a start of the whole pool. If its count omits writers, a restore can lose all their traces.
+    pub(crate) fn start_history_monitor(&self) {
+        if self.writer_count.load(Ordering::SeqCst) > 1 {
+            *self.history_monitor.lock() = Some(HistoryMonitor::start(self.run.get_container().get_pool()));
+        }
+    }
+
     pub(crate) fn announce_commit(&self) -> CommitGuard {
         let (name, AttemptId { serial, step }) = (self.run.get_container().get_name(), self.attempt);
         let description = format!("the background commit of step {step} of run {name:?}");
@@ -86,14 +98,14 @@ impl Ownership {
         &self,
         mut guard: CommitGuard,
         is_awaited: bool,
-        flush: impl Future<Output = Result<CloseRequirements>>,
+        flush: impl Future<Output = Result<(CloseRequirements, ArrayPuts)>>,
         block_exits: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
         let mut timer = CommitTimer::start();
         let result = match flush.await {
-            Ok(requirements) => {
+            Ok((requirements, array_puts)) => {
                 timer.finish_step("flush");
-                self.record_checkpoint(requirements, block_exits, &mut timer)
+                self.record_checkpoint(requirements, array_puts, block_exits, &mut timer)
                     .or_else(|error| Box::pin(self.explain_failure(error)))
                     .await
             }
@@ -150,6 +162,7 @@ impl Ownership {
     async fn record_checkpoint(
         &self,
         requirements: CloseRequirements,
+        array_puts: ArrayPuts,
         block_exits: impl Future<Output = Result<()>>,
         timer: &mut CommitTimer,
     ) -> Result<CheckpointInfo> {
@@ -175,6 +188,7 @@ impl Ownership {
         lifecycle.update_state(|state| state.record_candidate(self.attempt));
         block_exits.await?;
         closes.verify_writers(&writers, writer_count, self.attempt.step).await?;
+        self.verify_no_restore().await?;
         timer.finish_step("closes");
         // An inherited array's holders may have lost its fragments before the attempt began.
         let trusted_map = self.inherited_arrays.is_empty().then_some(&*self.initial_map);
@@ -193,7 +207,8 @@ impl Ownership {
             }
             Box::pin(verify_readable(container, self.attempt, trusted_map, &candidate)).await
         };
-        tokio::try_join!(self.verify_candidate(&candidate, stored, writer_count == UNKNOWN_WRITER_COUNT), readability)?;
+        let array_puts = (writer_count == UNKNOWN_WRITER_COUNT).then_some(array_puts);
+        tokio::try_join!(self.verify_candidate(&candidate, stored, array_puts), readability)?;
         timer.finish_step("verification");
         self.verify_no_accepted_loss()?;
         let promotion = container.promote_candidate(&candidate, self.attempt.into()).await;
@@ -251,6 +266,18 @@ impl Ownership {
         branch.filter(|_| branch != self.cold_start_branch && self.is_shared.load(Ordering::SeqCst))
     }
 
+    /// Ends the monitor, and fails if it has seen the pool in a state that a restore has discarded.
+    async fn verify_no_restore(&self) -> Result<()> {
+        let monitor = self.history_monitor.lock().take().filter(|_| self.find_cold_start().is_some());
+        match monitor {
+            Some(monitor) if Box::pin(monitor.has_discarded_history()).await => Err(Error::ConditionFailed(format!(
+                "step {} cannot commit: the pool was restored since the attempt began, so write the step again",
+                self.attempt.step
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// An old disk has no trace of the ranks that flushed after it.
     fn verify_no_accepted_loss(&self) -> Result<()> {
         if self.run.get_container().get_pool().get_session().get_restored_version() <= self.restored_version {
@@ -280,11 +307,12 @@ impl Ownership {
         )))
     }
 
+    /// `owner_array_puts` is present if the attempt must have written every element.
     async fn verify_candidate(
         &self,
         candidate: &Snapshot,
         (head, manifest): (ManifestHead, Arc<Manifest>),
-        needs_full_coverage: bool,
+        owner_array_puts: Option<ArrayPuts>,
     ) -> Result<()> {
         let container = self.run.get_container();
         // A deletion either precedes this check, or removes the candidate afterwards.
@@ -295,10 +323,10 @@ impl Ownership {
         let all_variables = candidate.list_variables().await?;
         let new_variables = Vec::from_iter(all_variables.iter().filter(|variable| !is_inherited(variable)));
         Box::pin(verify_created_arrays(&candidate, &new_variables)).await?;
-        if needs_full_coverage {
+        if let Some(array_puts) = owner_array_puts {
             let latest = checkpoints.into_iter().next_back();
             let latest = latest.map(|(attempt, snapshot)| CheckpointReader::new(container, attempt, snapshot));
-            return verify_full_coverage(&candidate, latest, is_inherited).await;
+            return verify_full_coverage(&candidate, latest, array_puts, is_inherited).await;
         }
         let mut variables = Vec::new();
         for variable in all_variables {
@@ -335,6 +363,7 @@ impl Ownership {
     }
 
     fn record_failure(&self) {
+        self.history_monitor.lock().take();
         self.run.get_lifecycle().update_state(|state| state.record_failure(self.attempt));
     }
 }

@@ -6,10 +6,11 @@ use std::pin::pin;
 use epochstore_client::{Error, Result, Snapshot};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::format::{Directory, Tiling};
+use crate::format::{Directory, Tiling, open_attempt_object};
 use crate::geometry::Union;
 use crate::names::AttemptId;
 use crate::variable_reader::Storage;
+use crate::write::ArrayPuts;
 use crate::{CheckpointReader, Run, VariableReader};
 
 /// A commit checks this many variables, or loads this many manifests, at once.
@@ -93,10 +94,12 @@ pub(crate) async fn verify_coverage(
 }
 
 /// Fails unless `candidate` has every variable of `latest`, and has itself written all elements of its variables. No less
-/// suffices for an attempt that was shared without a writer count, since a writer may never have started.
+/// suffices for an attempt that was shared without a writer count, since a writer may never have started. `array_puts` are
+/// those of the process that began it.
 pub(crate) async fn verify_full_coverage(
     candidate: &CheckpointReader,
     latest: Option<CheckpointReader>,
+    mut array_puts: ArrayPuts,
     is_inherited: impl Fn(&VariableReader) -> bool,
 ) -> Result<()> {
     let reject_variable = |name: &str, reason: &str| {
@@ -107,9 +110,15 @@ pub(crate) async fn verify_full_coverage(
         )))
     };
     let variables = candidate.list_variables().await?;
+    if variables.iter().any(&is_inherited) {
+        let object = open_attempt_object(&candidate.container, candidate.attempt);
+        Box::pin(array_puts.add_stored_logs(&object, &candidate.get_position())).await?;
+    }
     for variable in variables.iter().filter(|variable| !variable.definition.shape.contains(&0)) {
         if is_inherited(variable) {
-            return reject_variable(&variable.name, "may have elements of its base");
+            if !array_puts.has_all_elements(&variable.name, &variable.definition) {
+                return reject_variable(&variable.name, "may have elements of its base");
+            }
         } else if !variable.is_complete().await? {
             return reject_variable(&variable.name, "has unwritten elements");
         }

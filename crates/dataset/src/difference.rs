@@ -1,6 +1,6 @@
 //! Compares two checkpoints bit for bit, whatever their decompositions and compression.
 
-use epochstore_client::{Result, Selection};
+use epochstore_client::{MemoryAccount, MemoryUse, Result, Selection};
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 
@@ -11,6 +11,8 @@ const TILE_BYTES_MAX: u64 = 16 << 20;
 const TILE_STRING_COUNT_MAX: u64 = 4096;
 /// Upper bound of the tiles that are being compared. Each has two buffers.
 const TILE_COUNT_MAX: usize = 8;
+/// A tile is at most one part in this many of the memory bound.
+const TILE_BOUND_DIVISOR: usize = 8;
 
 /// A variable or attribute in which two checkpoints differ.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,9 +103,13 @@ async fn compare_elements<'a>(
 ) -> Result<IndexMap<&'a str, ElementDifference>> {
     let sizes = pairs.clone().map(|[variable, _]| variable.get_definition().compute_size_bytes());
     let total_bytes = sizes.fold(0, u64::saturating_add);
-    let tiles = pairs.flat_map(|pair| iter_tiles(pair[0].get_definition()).map(move |tile| (pair, tile)));
+    // The tiles take at most half of the bound, which leaves room for their gets.
+    let account = &MemoryAccount::new(MemoryUse::ReadAhead, 0);
+    let tile_bytes = TILE_BYTES_MAX.min((account.measure_bound_bytes()? / TILE_BOUND_DIVISOR) as u64);
+    let tiles = pairs.flat_map(|pair| iter_tiles(pair[0].get_definition(), tile_bytes).map(move |tile| (pair, tile)));
     let comparisons = stream::iter(tiles).map(|(pair, tile)| async move {
         let byte_count = tile.get_element_count() * pair[0].get_definition().get_element_bytes() as u64;
+        let _charge = account.charge_bytes(2 * byte_count as usize).await;
         // A task per tile decodes and compares on all cores.
         let result = tokio::spawn(compare_tile(pair.map(Clone::clone), tile)).await;
         let difference = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
@@ -125,10 +131,10 @@ async fn compare_elements<'a>(
 }
 
 /// Divides a variable by halving the longest dimension, so that a tile covers few writers in any decomposition.
-fn iter_tiles(definition: &VariableDefinition) -> impl Iterator<Item = Selection> + use<> {
+fn iter_tiles(definition: &VariableDefinition, tile_bytes: u64) -> impl Iterator<Item = Selection> + use<> {
     let element_count_max = match definition.data_type {
         DataType::String => TILE_STRING_COUNT_MAX,
-        _ => TILE_BYTES_MAX / definition.get_element_bytes() as u64,
+        _ => (tile_bytes / definition.get_element_bytes() as u64).max(1),
     };
     let mut remaining = Vec::from_iter((!definition.shape.contains(&0)).then(|| definition.select_all()));
     std::iter::from_fn(move || {

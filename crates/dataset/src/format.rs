@@ -142,6 +142,16 @@ pub(crate) enum WriterState {
     Closed(CloseRecord),
     /// A writer has written again after a close that counted it, so that close did not prove that it had finished.
     Reopened,
+    /// Beside the registration of a stream whose process has the process id namespace of the one that began the attempt.
+    Process(ProcessRecord),
+}
+
+/// The process that writes a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ProcessRecord {
+    pub(crate) process_id: u32,
+    /// The name of the handle's stream before this one. A close is beside only the last stream that it covers.
+    pub(crate) previous_stream: Option<u64>,
 }
 
 impl WriterState {
@@ -327,14 +337,20 @@ pub(crate) fn decompress_page(bytes: &[u8]) -> Result<PageContents> {
 }
 
 fn decompress_any_version<T: DeserializeOwned, Legacy: DeserializeOwned + Into<T>>(bytes: &[u8]) -> Result<T> {
+    let decompressed = decompress_bytes(bytes)?;
+    let body = &decompressed[1..];
+    Ok(if decompressed[0] == LAYOUT_VERSION { decode(body)? } else { decode::<Legacy>(body)?.into() })
+}
+
+/// Returns a known layout version, followed by the encoded record.
+pub(crate) fn decompress_bytes(bytes: &[u8]) -> Result<Vec<u8>> {
     let decompressed = lz4_flex::block::uncompressed_size(bytes)
-        .and_then(|(length, block)| lz4_flex::decompress(block, length.min(block.len() * EXPANSION_MAX)));
-    match &decompressed.map_err(|error| Error::Malformed(format!("a checkpoint record: {error}")))?[..] {
-        [LAYOUT_VERSION, body @ ..] => Ok(decode(body)?),
-        [legacy::LAYOUT_VERSION, body @ ..] => Ok(decode::<Legacy>(body)?.into()),
+        .and_then(|(length, block)| lz4_flex::decompress(block, length.min(block.len() * EXPANSION_MAX)))
+        .map_err(|error| Error::Malformed(format!("a checkpoint record: {error}")))?;
+    match decompressed.first() {
+        Some(&(LAYOUT_VERSION | legacy::LAYOUT_VERSION)) => Ok(decompressed),
         other => Err(Error::Malformed(format!(
-            "a checkpoint record has layout version {:?}; this client reads versions up to {LAYOUT_VERSION}",
-            other.first()
+            "a checkpoint record has layout version {other:?}; this client reads versions up to {LAYOUT_VERSION}"
         ))),
     }
 }

@@ -17,9 +17,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::acquisition::acquire_arrays;
 pub(crate) use self::creation::{create_recorded_array, verify_created_arrays};
 pub(crate) use self::inheritance::InheritedVariables;
+use crate::attempt_record::{AttemptRecord, AttemptStatus, load_attempt_records};
 use crate::format::Manifest;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
-use crate::record::list_array_names;
+use crate::record::{list_array_names, open_run_object};
+use crate::{CheckpointReader, Run};
 
 /// Upper bounds of the arrays in one restoring commit, and of their pairs of an array and a group.
 const RESTORED_ARRAY_COUNT_MAX: usize = 256;
@@ -94,6 +96,35 @@ pub(crate) async fn remove_omitted_arrays(
         omitted.remove(&format!("{INCREMENTAL_PREFIX}{}", variable.name));
     }
     container.delete_arrays(&Vec::from_iter(omitted.into_keys())).await.map(drop)
+}
+
+/// Removes the incremental arrays that a rollback has restored: those of the latest state that belong neither to an attempt
+/// nor to the latest checkpoint, unless that is `deleted`.
+pub(crate) async fn discard_restored_arrays(run: &Run, deleted: AttemptId) -> Result<()> {
+    let container = run.get_container();
+    let mut names = list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
+    if names.is_empty() {
+        return Ok(());
+    }
+    // An attempt's record precedes its arrays, and its checkpoint the removal of that record. Any later beginning finds these
+    // arrays, and so raises the fence.
+    let records = load_attempt_records(&open_run_object(container)).await?;
+    let checkpoints = run.load_checkpoints().await?;
+    let Some((&latest, snapshot)) = checkpoints.last_key_value() else { return Ok(()) };
+    let is_open = |&AttemptRecord { attempt, status }: &AttemptRecord| {
+        matches!(status, AttemptStatus::Open | AttemptStatus::OpenOverlapping) && !checkpoints.contains_key(&attempt)
+    };
+    if records.iter().any(is_open) {
+        return Ok(());
+    }
+    if latest != deleted {
+        match history::list_owned_arrays(&CheckpointReader::new(container, latest, snapshot.clone())).await {
+            Err(Error::EpochReclaimed { .. }) => return Ok(()),
+            owned_names => owned_names?.iter().for_each(|name| _ = names.remove(name)),
+        }
+    }
+    let last_attempt = records.iter().map(|record| record.attempt).fold(latest, AttemptId::max);
+    discard_arrays(container, last_attempt, &Vec::from_iter(names)).await
 }
 
 /// Removes the incremental arrays `names` from the latest state, if `attempt` is the last that has owned them.

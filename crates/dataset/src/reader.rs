@@ -100,12 +100,18 @@ impl Run {
         Ok(reader)
     }
 
-    /// Takes the checkpoints that this process has attached without a run. If the job has no position yet, those of this
-    /// run count as opened.
+    /// Takes the checkpoints that this process has attached without a run, each with whether the process has committed to
+    /// its run since. If the job has no position yet, those of this run count as opened; the latter ones only if there are no
+    /// others. Returns the indexes of those of this run.
     #[doc(hidden)]
-    pub fn record_attached_readers(&self, handles: &[ReaderHandle]) {
-        let own_handles = handles.iter().filter(|handle| handle.container.matches_container(self.get_container()));
-        self.get_lifecycle().update_state(|state| state.record_initial_opens(own_handles.map(|handle| handle.attempt)));
+    pub fn record_attached_readers(&self, handles: &[(ReaderHandle, bool)]) -> Vec<usize> {
+        let is_own = |&index: &usize| handles[index].0.container.matches_container(self.get_container());
+        let indexes = Vec::from_iter((0..handles.len()).filter(is_own));
+        let own_handles = indexes.iter().map(|&index| &handles[index]);
+        let are_all_continued = own_handles.clone().all(|(_, is_continued)| *is_continued);
+        let opened = own_handles.filter(|(_, is_continued)| *is_continued == are_all_continued);
+        self.get_lifecycle().update_state(|state| state.record_initial_opens(opened.map(|(handle, _)| handle.attempt)));
+        indexes
     }
 }
 

@@ -12,8 +12,8 @@ use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{CheckpointChange, LeasedEpochs, RunMarker};
 
-use crate::incremental::discard_arrays;
 use crate::incremental::history::list_owned_arrays;
+use crate::incremental::{discard_arrays, discard_restored_arrays};
 use crate::names::AttemptId;
 use crate::read::remove_deferred_index;
 use crate::readability::find_unreadable_checkpoints;
@@ -33,8 +33,7 @@ impl Run {
         self.apply_verified_retention(epoch, &[]).await.map_err(Error::mark_possibly_applied)
     }
 
-    /// Returns the setting of [`Self::set_retention`]. With a credential that may write, it first stops all delayed deletions
-    /// under an earlier setting.
+    /// Returns the setting of [`Self::set_retention`]. It first stops all delayed deletions under an earlier setting.
     pub async fn get_retention(&self) -> Result<Option<NonZeroU32>> {
         self.check_background_commits()?;
         let object = open_run_object(self.get_container());
@@ -42,7 +41,7 @@ impl Run {
         let Some(stored) = stored else { return Ok(None) };
         // The process that stored the setting may have been killed before it raised the fence.
         match self.get_container().raise_retention_fence(stored.epoch).await {
-            Ok(()) | Err(Error::PermissionDenied(_)) => decode_record(&stored.value),
+            Ok(()) => decode_record(&stored.value),
             // The call is a read, and can be repeated.
             Err(Error::OutcomeUnknown(cause)) => Err(Error::Unavailable(cause)),
             Err(error) => Err(error),
@@ -91,6 +90,7 @@ impl Run {
                 Err(Error::EpochReclaimed { .. }) => {}
                 names => discard_arrays(self.get_container(), attempt, &names?).await?,
             }
+            Box::pin(discard_restored_arrays(self, attempt)).await?;
             remove_deferred_index(self.get_container(), attempt).await?;
         }
         self.remove_checkpoint(attempt, CheckpointChange::Delete).await

@@ -29,6 +29,8 @@ const RESULT_COUNT_MAX: usize = 64;
 const POLL_DELAY_DIVISOR: u32 = 16;
 const POLL_DELAY_MIN: Duration = Duration::from_millis(2);
 const POLL_DELAY_MAX: Duration = Duration::from_secs(1);
+/// A commit that lacks writers checks their processes at this interval.
+const PROCESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a writer waits for the stored result of an attempt that another process has ended. It names the cause.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -57,7 +59,8 @@ impl PollTimer {
 }
 
 impl Ownership {
-    /// Returns once all writers have closed permanently. It has no timeout, and outlasts an outage of the pool.
+    /// Returns once all writers have closed permanently. It has no timeout, and outlasts an outage of the pool. It fails once
+    /// a writer is known to have failed or died.
     pub(crate) async fn wait_for_writers(&self) -> Result<()> {
         let attached_count = self.writer_count.load(Ordering::SeqCst).saturating_sub(1) as usize;
         if attached_count == 0 {
@@ -65,9 +68,14 @@ impl Ownership {
         }
         let writers = WriterTable::new(open_attempt_object(self.run.get_container(), self.attempt));
         let (mut watcher, mut timer) = (CloseWatcher::new(writers), PollTimer::default());
+        let mut next_check_duration = PROCESS_CHECK_INTERVAL;
         loop {
             let result = match watcher.count_closed_writers(self.attempt.step).await {
                 Ok(closed_count) if closed_count >= attached_count => return Ok(()),
+                Ok(_) if timer.wait_duration >= next_check_duration => {
+                    next_check_duration = timer.wait_duration + PROCESS_CHECK_INTERVAL;
+                    self.verify_open().and_then(|()| watcher.verify_processes(self.attempt.step)).await
+                }
                 Ok(_) => self.verify_open().await,
                 Err(error) => Err(error),
             };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use epochstore_client::{Container, Error, Object, ReadPosition, Result};
+use epochstore_client::{Container, Error, KeyRange, Object, ReadPosition, Result};
 use epochstore_protocol::{Threshold, define_threshold, draw_random_id};
 
 use crate::names::AttemptId;
@@ -38,6 +38,12 @@ pub(crate) fn validate_strings(texts: &[impl AsRef<str>]) -> Result<()> {
         Some(length) => Err(Error::InvalidArgument(format!("a string of {length} bytes exceeds {STRING_BYTES_MAX}"))),
         None => Ok(()),
     }
+}
+
+/// Iterates over the blob id, the offset and the length of each of the concatenated `references`.
+pub(crate) fn iter_references(references: &[u8]) -> impl Iterator<Item = (u64, usize, usize)> {
+    let references = references.as_chunks::<REFERENCE_BYTES>().0.iter().map(|bytes| u128::from_le_bytes(*bytes));
+    references.map(|reference| (reference as u64, (reference >> 64) as u32 as usize, (reference >> 96) as usize))
 }
 
 impl StringStore {
@@ -78,6 +84,21 @@ impl StringStore {
         Ok((references, blobs))
     }
 
+    /// Returns the ids of the blobs that have dkeys of their own.
+    pub(crate) async fn list_blobs(&self) -> Result<Vec<u64>> {
+        let range = KeyRange { prefix: BLOB_AKEY_PREFIX.into(), limit: usize::MAX, ..KeyRange::default() };
+        let parse_id =
+            |dkey: &[u8]| u64::from_str_radix(str::from_utf8(&dkey[BLOB_AKEY_PREFIX.len()..]).ok()?, 16).ok();
+        Ok(self
+            .object
+            .list_dkeys(&range, &ReadPosition::Latest)
+            .await?
+            .keys
+            .iter()
+            .filter_map(|dkey| parse_id(dkey))
+            .collect())
+    }
+
     pub(crate) async fn remove_blobs(&self, blob_ids: &[u64]) -> Result<()> {
         let removals = blob_ids.iter().map(|&blob_id| async move {
             let ((dkey, _), mut batch) = (self.format_key(blob_id), self.object.get_container().begin_batch());
@@ -94,22 +115,19 @@ impl StringStore {
         references: &[u8],
         fill: &[u8],
     ) -> Result<Vec<String>> {
-        let references = || references.as_chunks::<REFERENCE_BYTES>().0.iter().map(|bytes| u128::from_le_bytes(*bytes));
         let blob_ids: BTreeSet<u64> =
-            references().map(|reference| reference as u64).filter(|&blob| blob != 0).collect();
+            iter_references(references).map(|(blob, ..)| blob).filter(|&blob| blob != 0).collect();
         let keys: Vec<_> = blob_ids.iter().map(|&blob| self.format_key(blob)).collect();
         let blobs: BTreeMap<_, _> =
             blob_ids.into_iter().zip(self.object.get_many(&keys, position).await?.value).collect();
-        let resolve = |reference: u128| {
-            let (offset, length) = ((reference >> 64) as u32 as usize, (reference >> 96) as usize);
-            let bytes = match blobs.get(&(reference as u64)) {
+        let resolve = |(blob_id, offset, length): (u64, usize, usize)| {
+            let bytes = match blobs.get(&blob_id) {
                 Some(blob) => blob.as_ref()?.value.get(offset..offset + length)?,
                 None => fill,
             };
             str::from_utf8(bytes).ok().map(str::to_owned)
         };
-        let reject =
-            |reference| Error::Corrupt(format!("string reference {reference:032x} names no stored UTF-8 text"));
-        references().map(|reference| resolve(reference).ok_or_else(|| reject(reference))).collect()
+        let reject = |reference| Error::Corrupt(format!("string reference {reference:x?} names no stored UTF-8 text"));
+        iter_references(references).map(|reference| resolve(reference).ok_or_else(|| reject(reference))).collect()
     }
 }

@@ -171,6 +171,7 @@ impl VariableWriter {
                 .append_piece((&self.name, &self.definition), &target, strides, data, self.choose_compression())
                 .await;
         };
+        self.checkpoint.shared.output.record_array_put(&self.name, [Target::from_hyperslab(hyperslab).get_pattern()]);
         match data.1.filter(|_| hyperslab.is_dense()).zip(strides.find_contiguous_range(&hyperslab.count)) {
             Some((shared, range)) => {
                 let shared = shared.slice(range);
@@ -182,6 +183,8 @@ impl VariableWriter {
 
     async fn queue_boxes(&self, call: &mut OutputCall, decomposition: &Decomposition, data: PutData<'_>) -> Result<()> {
         if let Some(writer) = self.get_array_writer() {
+            let patterns = decomposition.get_targets().iter().map(Target::get_pattern);
+            self.checkpoint.shared.output.record_array_put(&self.name, patterns);
             return writer.queue_boxes(decomposition.list_array_boxes(), data).await;
         }
         let layouts = decomposition.list_layouts(self.definition.get_element_bytes());

@@ -17,13 +17,16 @@ use crate::attributes::FILL_VALUE_ATTRIBUTE;
 use crate::background::{CommitWaiter, JobId};
 use crate::commit::{Ownership, UNKNOWN_WRITER_COUNT};
 use crate::fill_value::normalize_fill_attribute;
-use crate::format::{Schema, open_attempt_object};
+use crate::format::Schema;
 use crate::geometry::DecompositionCache;
 use crate::incremental::{IncrementalAccess, acquire_arrays, create_recorded_array};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
 use crate::shared_commit::BackgroundClose;
-use crate::write::{AttachOptions, BlobLog, CloseRequirements, Declarations, HandleGroup, Output, build_failure_error};
+use crate::write::{
+    AttachOptions, BlobLog, CloseRequirements, Declarations, HandleGroup, Output, build_failure_error,
+    identify_process_namespace,
+};
 use crate::{Attribute, CheckpointInfo, Run, VariableDefinition, VariableWriter};
 
 /// Upper bound of the wait in [`CheckpointWriter::abandon`].
@@ -135,9 +138,7 @@ impl CheckpointWriter {
         ownership: Option<Ownership>,
         group: Arc<HandleGroup>,
     ) -> Self {
-        // No reader sees an attempt before its commit, and only a flush orders the puts of different ranks.
-        let object = open_attempt_object(&container.with_fence_token(attempt.serial).with_idempotent_writes(), attempt);
-        let output = Output::new(object, attempt, attach_options, group);
+        let output = Output::new(container, attempt, attach_options, group);
         let all_ranks_define = ownership.as_ref().is_some_and(|ownership| ownership.all_ranks_define)
             || attach_options.is_some_and(|options| options.all_ranks_define);
         let shared = SharedWriter {
@@ -165,7 +166,9 @@ impl CheckpointWriter {
     pub fn export_handle(&self) -> WriterHandle {
         let handle = self.prepare_handle();
         if let Some(ownership) = &self.shared.ownership {
-            ownership.is_shared.store(true, Ordering::SeqCst);
+            if !ownership.is_shared.swap(true, Ordering::SeqCst) && self.shared.output.check_open().is_ok() {
+                ownership.start_history_monitor();
+            }
             if !handle.options.has_writer_count {
                 ownership.writer_count.store(UNKNOWN_WRITER_COUNT, Ordering::SeqCst);
             }
@@ -468,7 +471,7 @@ impl CheckpointWriter {
         self.shared.output.report_failure(reason).await
     }
 
-    /// Makes every later put, flush and commit of this handle fail, as a cancelled put does. It needs no request. Call it
+    /// Makes every later put, flush and commit of this handle fail, as a cancelled put does. It waits for nothing. Call it
     /// before changing the buffer of a zero-copy put whose flush or commit was cancelled.
     pub fn record_interruption(&self) {
         self.shared.output.record_interruption();
@@ -601,7 +604,12 @@ impl CheckpointWriter {
                 let result = if is_shared { writer.wait_for_writers(ownership).await } else { writer.flush().await };
                 writer.shared.is_awaiting_writers.send_replace(false);
                 let owner_stream_count = writer.shared.output.count_flushed_streams();
-                result.map(|()| CloseRequirements { owner_stream_count, has_permanent_closes: is_shared })
+                result.map(|()| {
+                    (
+                        CloseRequirements { owner_stream_count, has_permanent_closes: is_shared },
+                        writer.shared.output.take_array_puts(),
+                    )
+                })
             };
             let is_awaited = is_shared && ownership.is_shared.load(Ordering::SeqCst);
             ownership.commit_attempt(commit_guard, is_awaited, flush, writer.shared.output.wait_for_blocks()).await
@@ -623,6 +631,7 @@ impl CheckpointWriter {
             marker_epoch: overlapping.map(|ownership| ownership.creation_epoch),
             has_writer_count,
             all_ranks_define,
+            owner_namespace: has_writer_count.then(identify_process_namespace).flatten(),
         }
     }
 

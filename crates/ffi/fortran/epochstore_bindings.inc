@@ -261,6 +261,12 @@ module epochstore_bindings
       integer(c_int64_t), intent(out) :: id
     end function
 
+    integer(c_int) function c_get_attempt_id(checkpoint, id) bind(c, name='epochstore_get_attempt_id')
+      import
+      integer(c_int64_t), value :: checkpoint
+      integer(c_int64_t), intent(out) :: id
+    end function
+
     integer(c_int) function c_find_attempt(id, checkpoint) bind(c, name='epochstore_find_attempt')
       import
       integer(c_int64_t), value :: id

@@ -344,8 +344,13 @@ int epochstore_find_pending_commit(epochstore_handle run,
                                    double timeout_seconds,
                                    uint64_t *id);
 
-// Stores in `checkpoint` this process's oldest open handle of the attempt `id`, or 0.
-int epochstore_find_attempt(uint64_t id, epochstore_handle *checkpoint);
+// Stores in `id` that of the attempt `checkpoint`.
+int epochstore_get_attempt_id(epochstore_handle checkpoint, uint64_t *id);
+
+// Stores in `checkpoint` this process's oldest open handle of the attempt `id`, or 0. Returns the failure of the close of
+// another one, if there was any.
+int epochstore_find_attempt(uint64_t id,
+                            epochstore_handle *checkpoint);
 
 // Stores in `is_done` whether the commit that this handle has started has ended, and then returns its result, which
 // is the same for all writers. It waits for nothing.

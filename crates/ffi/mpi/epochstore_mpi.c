@@ -78,10 +78,13 @@ static int share_checkpoint(MPI_Comm comm, epochstore_handle run, epochstore_han
     return status == EPOCHSTORE_OK ? status : discard_checkpoint(opened, status);
 }
 
-// Makes the pending commit fail if a rank has failed. That rank may be unable to store its failure in the pool.
-static void forward_failure(MPI_Comm comm, epochstore_handle checkpoint) {
-    int is_root = get_rank(comm) == ROOT_RANK;
-    int status = is_root || !checkpoint ? EPOCHSTORE_OK : epochstore_check_failure(checkpoint);
+// Makes the pending commit of the attempt `id` fail if a rank has failed. That rank may be unable to store its failure in the
+// pool, and may have closed its handle. Without a `checkpoint`, it takes any open handle of the attempt.
+static void forward_failure(MPI_Comm comm, uint64_t id, epochstore_handle checkpoint) {
+    epochstore_handle oldest_handle = 0;
+    int is_root = get_rank(comm) == ROOT_RANK, status = epochstore_find_attempt(id, &oldest_handle);
+    if (!checkpoint) checkpoint = oldest_handle;
+    if (status == EPOCHSTORE_OK && !is_root && checkpoint) status = epochstore_check_failure(checkpoint);
     // A fence means that the attempt has ended or has all its writers, which the root detects by itself.
     status = epochstore_mpi_share_status(comm, status == EPOCHSTORE_ERROR_FENCED ? EPOCHSTORE_OK : status);
     if (is_root && status != EPOCHSTORE_OK) epochstore_start_shared_commit(checkpoint, status);
@@ -92,13 +95,11 @@ static void forward_failure(MPI_Comm comm, epochstore_handle checkpoint) {
 static int wait_for_writers(MPI_Comm comm, epochstore_handle run) {
     for (;;) {
         uint64_t id = 0;
-        epochstore_handle checkpoint = 0;
         // The beginning reports an invalid `run`.
         if (get_rank(comm) == ROOT_RANK) epochstore_find_pending_commit(run, FAILURE_CHECK_INTERVAL_SECONDS, &id);
         int status = check_mpi(MPI_Bcast(&id, sizeof id, MPI_BYTE, ROOT_RANK, comm));
         if (status != EPOCHSTORE_OK || id == 0) return status;
-        epochstore_find_attempt(id, &checkpoint);
-        forward_failure(comm, checkpoint);
+        forward_failure(comm, id, 0);
     }
 }
 
@@ -165,9 +166,10 @@ int epochstore_mpi_test_commit(MPI_Comm comm, epochstore_handle *checkpoint, int
 
 int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint, double timeout_seconds) {
     struct {
+        uint64_t id;
         int status, is_last_interval;
         char message[MESSAGE_BYTES_MAX];
-    } result = {EPOCHSTORE_OK, 0, ""};
+    } result = {0, EPOCHSTORE_OK, 0, ""};
     if (!checkpoint) return epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "checkpoint is NULL");
     for (double remaining_seconds = timeout_seconds;; remaining_seconds -= FAILURE_CHECK_INTERVAL_SECONDS) {
         if (get_rank(comm) == ROOT_RANK && *checkpoint < 0) {
@@ -179,6 +181,7 @@ int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint,
             double seconds = result.is_last_interval ? remaining_seconds : FAILURE_CHECK_INTERVAL_SECONDS;
             result.status = epochstore_wait_for_commit(*checkpoint, seconds);
             snprintf(result.message, sizeof result.message, "%s", epochstore_get_error_message());
+            if (result.status == EPOCHSTORE_ERROR_TIMED_OUT) epochstore_get_attempt_id(*checkpoint, &result.id);
             int64_t step;
             if (result.status == EPOCHSTORE_ERROR_TIMED_OUT && !epochstore_get_step(*checkpoint, &step)) {
                 snprintf(result.message, sizeof result.message,
@@ -190,7 +193,7 @@ int epochstore_mpi_wait_for_commit(MPI_Comm comm, epochstore_handle *checkpoint,
         int mpi_status = check_mpi(MPI_Bcast(&result, sizeof result, MPI_BYTE, ROOT_RANK, comm));
         if (mpi_status != EPOCHSTORE_OK) return mpi_status;
         if (result.status != EPOCHSTORE_ERROR_TIMED_OUT) break;
-        forward_failure(comm, *checkpoint);
+        forward_failure(comm, result.id, *checkpoint);
         if (result.is_last_interval) return epochstore_set_error(result.status, result.message);
     }
     // The outcome is decided, so the result of closing changes nothing.

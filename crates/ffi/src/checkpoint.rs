@@ -10,7 +10,8 @@ use epochstore_dataset::{BeginOptions, ReaderHandle, WriterHandle};
 
 use crate::arguments::{has_flag, read_slice, reset_output, store_export};
 use crate::handles::{
-    Entry, Handle, Reader, find_handle, get_entry, get_run, get_writer, insert_entry, list_entries, reject_kind,
+    Entry, Handle, Reader, check_closes, find_handle, get_entry, get_run, get_writer, insert_entry, list_entries,
+    reject_kind,
 };
 use crate::run::{Selector, convert_base, convert_selector};
 use crate::status::{EPOCHSTORE_OK, Failure, epochstore_get_error_message, reject_argument, run_call};
@@ -230,12 +231,24 @@ pub extern "C" fn epochstore_find_pending_commit(
     })
 }
 
-/// Stores in `checkpoint` this process's oldest open handle of the attempt `id`, or 0.
+/// Stores in `id` that of the attempt `checkpoint`.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_get_attempt_id(checkpoint: Handle, id: Option<&mut MaybeUninit<u64>>) -> c_int {
+    run_call(|| {
+        let id = reset_output("id", id, 0)?;
+        *id = get_writer(checkpoint)?.get_id();
+        Ok(())
+    })
+}
+
+/// Stores in `checkpoint` this process's oldest open handle of the attempt `id`, or 0. Returns the failure of the close of
+/// another one, if there was any.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_find_attempt(id: u64, checkpoint: Option<&mut MaybeUninit<Handle>>) -> c_int {
     run_call(|| {
         let is_selected = |entry: &Entry| matches!(entry, Entry::Writer(writer) if writer.get_id() == id);
-        reset_output("checkpoint", checkpoint, find_handle(is_selected).unwrap_or(0)).map(drop)
+        reset_output("checkpoint", checkpoint, find_handle(is_selected).unwrap_or(0))?;
+        check_closes(id)
     })
 }
 

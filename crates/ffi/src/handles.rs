@@ -1,6 +1,6 @@
 //! The table of open runs, checkpoints and decompositions.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -23,6 +23,9 @@ pub type Handle = i64;
 
 static TABLE: RwLock<BTreeMap<Handle, Entry>> = RwLock::new(BTreeMap::new());
 static NEXT_HANDLE: AtomicI64 = AtomicI64::new(1);
+/// The attempt ids and the results of the last closes of attached handles that have failed.
+static FAILED_CLOSES: Mutex<VecDeque<(u64, Failure)>> = Mutex::new(VecDeque::new());
+const FAILED_CLOSE_COUNT_MAX: usize = 64;
 
 #[derive(Clone)]
 pub(crate) enum Entry {
@@ -158,6 +161,22 @@ pub(crate) fn reject_kind(handle: Handle, expected_kind: &str) -> Failure {
     reject_argument(format!("handle {handle} is not {expected_kind}"))
 }
 
+/// Keeps a failure for the MPI helper, because the pool may have refused its report.
+fn close_writer(writer: &Blocking<CheckpointWriter>) -> Result<()> {
+    let result = writer.block_on(writer.close_permanently()).map_err(Failure::from);
+    if let (Err(failure), true) = (&result, writer.is_attached()) {
+        let mut failures = FAILED_CLOSES.lock();
+        failures.truncate(FAILED_CLOSE_COUNT_MAX - 1);
+        failures.push_front((writer.get_id(), failure.clone()));
+    }
+    result
+}
+
+/// Returns the failure of this process's close of an attached handle of the attempt `id`.
+pub(crate) fn check_closes(id: u64) -> Result<()> {
+    FAILED_CLOSES.lock().iter().rfind(|failure| failure.0 == id).map_or(Ok(()), |failure| Err(failure.1.clone()))
+}
+
 /// Closes any handle, also if it returns an error. Closing 0 or less does nothing, and a run may be closed before
 /// its checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
 /// started: then this waits for the commit and returns its result. Closing a run waits for its background commits, and
@@ -170,7 +189,7 @@ pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
         }
         match access_table(handle, || TABLE.write().remove(&handle))? {
             Entry::Run(run) => run.block_on(run.wait_for_commits())?,
-            Entry::Writer(writer) => writer.block_on(writer.close_permanently())?,
+            Entry::Writer(writer) => close_writer(&writer)?,
             Entry::Reader(reader) => {
                 let result = reader.wait_for_gets();
                 reader.checkpoint.block_on(reader.checkpoint.close());

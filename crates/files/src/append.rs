@@ -12,6 +12,7 @@ impl File {
     /// Writes `data` at the end of the file in one commit, and returns the offset after it. It overwrites no other
     /// append, no committed write, and no write that this file system has queued.
     pub async fn append(&self, data: &[u8]) -> Result<u64> {
+        self.check_memory(data.len())?;
         let (Ok(end) | Err(end)) = self.append_at_size(None, copy_bytes(data)).await?;
         Ok(end)
     }
@@ -20,6 +21,7 @@ impl File {
     /// error is the size.
     pub async fn append_at_size(&self, expected_size: Option<u64>, data: Bytes) -> Result<Result<u64, u64>> {
         self.check_writable()?;
+        self.check_memory(data.len())?;
         self.wait_for_all_handles().await?;
         if data.is_empty() {
             return self.get_size().await.map(Ok);

@@ -386,6 +386,7 @@ impl File {
         if data.is_empty() {
             return Ok(());
         }
+        self.check_memory(data.len())?;
         let result = self.track_cancellation(pin!(self.queue_writes(ranges, data, share_bytes))).await;
         match result {
             Ok(()) => self.0.write_count.fetch_add(1, Ordering::SeqCst),
@@ -410,6 +411,7 @@ impl File {
     /// Writes `data` at `offset` in one commit, which is durable and visible when this returns. Unlike that of a queued
     /// write, a failure does not affect later calls.
     pub async fn write_through(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.check_memory(data.len())?;
         self.write_through_zero_copy(offset, copy_bytes(data)).await
     }
 
@@ -421,6 +423,7 @@ impl File {
         if data.is_empty() {
             return Ok(());
         }
+        self.check_memory(data.len())?;
         self.wait_for_writes().await?;
         self.clear_set_id_bits().await?;
         let result = self.track_cancellation(pin!(self.commit_pieces(vec![(offset, data)], None))).await;
@@ -489,6 +492,11 @@ impl File {
                 "the ranges of {label} have {total} bytes, but the buffer has {buffer_bytes}"
             ))),
         }
+    }
+
+    /// Refuses a transfer of `byte_count` bytes whose buffers could exceed a resource limit, which would abort the process.
+    pub(crate) fn check_memory(&self, byte_count: usize) -> Result<()> {
+        Ok(self.0.file_system.get_container().get_pool().get_session().check_memory_for(byte_count)?)
     }
 
     pub(crate) fn check_writable(&self) -> Result<()> {

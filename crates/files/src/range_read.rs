@@ -49,6 +49,7 @@ impl RangeRead {
 
     /// Like [`File::read_at`] for the next part. Fails if the epoch has been reclaimed and the returned parts have changed.
     pub async fn read_next_part(&mut self, file: &File, buffer: &mut [u8]) -> Result<usize> {
+        file.check_memory(buffer.len())?;
         let (mut result, mut restart_count) = (self.try_read_part(file, buffer).await, 0);
         while let Err(FileError::Store(error @ Error::EpochReclaimed { horizon, .. })) = &result
             && ReadPosition::Latest.allows_restart(error, restart_count)

@@ -86,6 +86,7 @@ impl File {
         file_end: &mut Option<u64>,
     ) -> Result<usize> {
         self.check_ranges(ranges, buffer.len())?;
+        self.check_memory(buffer.len())?;
         let mut read_bytes = 0;
         for batch in ranges.chunks(RANGE_COUNT_MAX) {
             let Some(end) = batch.iter().filter(|range| !range.is_empty()).map(|range| range.end).max() else {

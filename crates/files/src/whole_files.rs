@@ -88,6 +88,8 @@ impl FileSystem {
 
     /// Creates or replaces the files at distinct paths in one commit. Like a rename, it first commits the queued writes.
     pub async fn write_files(&self, files: Vec<(Vec<u8>, Bytes)>) -> Result<()> {
+        let byte_count = files.iter().map(|(_, bytes)| bytes.len()).sum();
+        self.get_container().get_pool().get_session().check_memory_for(byte_count)?;
         self.commit_before_rename(None).await?;
         for (path, _) in files.iter().filter(|(path, _)| split_path(path).pop().is_none_or(is_guarded_name)) {
             let check = async {

@@ -70,9 +70,11 @@ impl NativeContainer {
         block_on(py, async || self.0.import_position(position))
     }
 
-    fn record_attached_readers(&self, py: Python<'_>, handles: Vec<Vec<u8>>) -> PyResult<()> {
+    fn record_attached_readers(&self, py: Python<'_>, handles: Vec<(Vec<u8>, bool)>) -> PyResult<Vec<usize>> {
         block_on(py, async || {
-            let handles = handles.iter().map(|handle| epochstore_dataset::ReaderHandle::decode(handle));
+            let handles = handles.iter().map(|(handle, is_continued)| {
+                epochstore_dataset::ReaderHandle::decode(handle).map(|handle| (handle, *is_continued))
+            });
             handles.collect::<Result<Vec<_>, _>>().map(|handles| self.0.record_attached_readers(&handles))
         })
     }

@@ -80,6 +80,10 @@ impl NativeWriter {
         self.0.prepare_handle().encode()
     }
 
+    fn get_id(&self) -> u64 {
+        self.0.get_id()
+    }
+
     fn get_group(&self) -> NativeHandleGroup {
         NativeHandleGroup(self.0.get_group().clone().into())
     }

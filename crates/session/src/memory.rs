@@ -10,6 +10,8 @@ use epochstore_protocol::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::Session;
+use crate::budget::QueueHead;
 use crate::memory_limits::{compute_default_bound, measure_headroom, read_requested_bound};
 
 /// A call is refused with less than this below a resource limit. It covers the charges that never wait.
@@ -17,6 +19,8 @@ const AVAILABLE_BYTES_MIN: usize = 64 << 20;
 /// The bound is at most one part in this many of the memory that a resource limit leaves. Charges precede their allocations,
 /// and the allocator and the program need room too.
 const AVAILABLE_BYTES_DIVISOR: usize = 3;
+/// Calls of any size check the resource limits once per this many bytes.
+const CHECK_INTERVAL_BYTES: usize = 1 << 20;
 /// One part in this many of the bound is for the free buffers of the transport.
 const TRANSPORT_DIVISOR: usize = 16;
 
@@ -26,7 +30,7 @@ const TRANSPORT_DIVISOR: usize = 16;
 pub enum MemoryUse {
     /// Bytes that may be read later.
     ReadAhead = 2,
-    /// Copies of application data that wait to be written.
+    /// Copies of application data that wait to be written, and results of reads that wait to be copied.
     QueuedWrites = 3,
     /// Gathered and encoded data, parity, and fetched and decoded blocks.
     Transfers = 4,
@@ -41,6 +45,8 @@ pub(crate) struct MemoryBound {
     capacity: AtomicUsize,
     charged_bytes: AtomicUsize,
     has_resource_limit: AtomicBool,
+    /// The bytes of the calls of `check_memory_for` since its last successful check.
+    unchecked_bytes: AtomicUsize,
     has_waiters: AtomicBool,
     on_release: Notify,
 }
@@ -52,6 +58,9 @@ pub struct MemoryAccount {
     memory_use: MemoryUse,
     retained_bytes_max: usize,
     charged_bytes: Mutex<usize>,
+    /// The callers of `charge_in_order`.
+    queue: tokio::sync::Mutex<()>,
+    has_queued_charge: AtomicBool,
 }
 
 /// A share of the process's bound. Drop it after the buffer that it stands for.
@@ -114,6 +123,17 @@ impl MemoryBound {
         }
     }
 
+    fn check_memory_for(&self, byte_count: usize) -> Result<()> {
+        let byte_count = byte_count.min(CHECK_INTERVAL_BYTES);
+        if self.has_resource_limit.load(Ordering::Relaxed)
+            && self.unchecked_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count >= CHECK_INTERVAL_BYTES
+        {
+            self.check_memory()?;
+            self.unchecked_bytes.store(0, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     fn limit_free_buffers(&self) {
         epochstore_stripe::limit_free_buffers(
             self.get_capacity().saturating_sub(self.charged_bytes.load(Ordering::Relaxed)),
@@ -121,11 +141,45 @@ impl MemoryBound {
     }
 }
 
+impl Session {
+    /// Like [`Self::check_memory`], before a transfer of `byte_count` bytes. It checks once per MiB, so small calls stay fast.
+    pub fn check_memory_for(&self, byte_count: usize) -> Result<()> {
+        self.shared.memory.map_or(Ok(()), |bound| bound.check_memory_for(byte_count))
+    }
+}
+
 impl MemoryAccount {
     /// Creates an account that may hold up to `retained_bytes_max` while it waits for a further charge.
     pub fn new(memory_use: MemoryUse, retained_bytes_max: usize) -> Arc<Self> {
         let bound = MemoryBound::get_for_process();
-        Arc::new(Self { bound, memory_use, retained_bytes_max, charged_bytes: Mutex::new(0) })
+        Self::for_bound(bound, memory_use, retained_bytes_max)
+    }
+
+    fn for_bound(bound: &'static MemoryBound, memory_use: MemoryUse, retained_bytes_max: usize) -> Arc<Self> {
+        let (charged_bytes, queue, has_queued_charge) = Default::default();
+        Arc::new(Self { bound, memory_use, retained_bytes_max, charged_bytes, queue, has_queued_charge })
+    }
+
+    /// Like [`Session::check_memory`], and returns how much the buffers of this process may take.
+    pub fn measure_bound_bytes(&self) -> Result<usize> {
+        self.bound.check_memory().map(|()| self.bound.get_capacity())
+    }
+
+    /// Like [`Self::charge_bytes`], for concurrent calls of `session`. They are admitted in order, and fail together if the
+    /// pool makes no progress for the timeout.
+    pub async fn charge_in_order(self: &Arc<Self>, session: &Session, byte_count: usize) -> Result<MemoryCharge> {
+        if let Some(charge) = self.try_charge_bytes(byte_count) {
+            return Ok(charge);
+        }
+        let wait = async {
+            let head = QueueHead::wait_in_queue(session, &self.queue).await;
+            self.has_queued_charge.store(true, Ordering::Relaxed);
+            let result = head.wait_for_permit(self.charge_bytes(byte_count)).await;
+            // After a cancellation, the next call takes this path and clears it.
+            self.has_queued_charge.store(false, Ordering::Relaxed);
+            result
+        };
+        Box::pin(wait).await
     }
 
     /// Waits until the bound has room for `byte_count` bytes, or this account has released what it can.
@@ -143,9 +197,9 @@ impl MemoryAccount {
         }
     }
 
-    /// Charges `byte_count` bytes only if the bound has room for them.
+    /// Charges `byte_count` bytes only if the bound has room for them, and no call waits in [`Self::charge_in_order`].
     pub fn try_charge_bytes(self: &Arc<Self>, byte_count: usize) -> Option<MemoryCharge> {
-        self.try_add_charge(byte_count, false)
+        (!self.has_queued_charge.load(Ordering::Relaxed)).then(|| self.try_add_charge(byte_count, false))?
     }
 
     fn try_add_charge(self: &Arc<Self>, byte_count: usize, is_required: bool) -> Option<MemoryCharge> {
@@ -159,6 +213,14 @@ impl MemoryAccount {
         drop(own_bytes);
         self.bound.limit_free_buffers();
         Some(MemoryCharge { account: self.clone(), byte_count })
+    }
+}
+
+impl MemoryCharge {
+    /// Releases all but `byte_count` bytes.
+    pub fn shrink_to(&mut self, byte_count: usize) {
+        let released = Self { account: self.account.clone(), byte_count: self.byte_count.saturating_sub(byte_count) };
+        self.byte_count -= released.byte_count;
     }
 }
 
@@ -183,9 +245,8 @@ mod tests {
     #[tokio::test]
     async fn accounts_share_the_bound_and_never_wait_for_each_other() {
         let bound = &*Box::leak(Box::new(MemoryBound::new(100)));
-        let create_account = |memory_use, retained_bytes_max| {
-            Arc::new(MemoryAccount { bound, memory_use, retained_bytes_max, charged_bytes: Mutex::new(0) })
-        };
+        let create_account =
+            |memory_use, retained_bytes_max| MemoryAccount::for_bound(bound, memory_use, retained_bytes_max);
         let [first, second] = [0, 10].map(|retained_bytes| create_account(MemoryUse::QueuedWrites, retained_bytes));
         let (transfers, read_ahead) =
             (create_account(MemoryUse::Transfers, 0), create_account(MemoryUse::ReadAhead, 0));

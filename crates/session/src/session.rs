@@ -46,7 +46,7 @@ pub(crate) struct Shared {
     pub clock: ServerClock,
     pub ids: IdAllocator,
     pub budgets: Budgets,
-    memory: Option<&'static MemoryBound>,
+    pub memory: Option<&'static MemoryBound>,
     pub open_packs: OpenPacks,
     pub unknown_commits: UnknownCommits,
     pub hedge_history: HedgeHistory,

@@ -109,6 +109,7 @@ fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
         GroupRequest::FindUnreadable(search) => ("finding unreadable data", Right::Read(search.container)),
         GroupRequest::GetLastEpoch => ("reading the last epoch", Right::Connect),
         GroupRequest::Close(_) => ("closing an epoch", Right::Connect),
+        GroupRequest::VerifyCommitEpoch(_) => ("verifying an epoch", Right::Connect),
         GroupRequest::FindGarbage { .. } => ("finding garbage", Right::Serve),
         GroupRequest::CheckReclamation => ("checking for reclaimable space", Right::Serve),
         GroupRequest::EndHistoryWindow(_) => ("ending a history window", Right::Serve),
@@ -168,7 +169,8 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::ChangeCheckpoint { container, .. } => {
             ("pinning or deleting a checkpoint", Right::Write(container))
         }
-        PoolRequest::RaiseRetentionFence(container, _) => ("changing the retention", Right::Write(container)),
+        // It only postpones deletions, and the pool service allows a read-only credential far less than its leases do.
+        PoolRequest::RaiseRetentionFence(container, _) => ("reading the retention", Right::Read(container)),
         PoolRequest::SetQuota { .. } => ("setting a quota", Right::Administer),
         PoolRequest::SetCompression { .. } => ("setting the compression", Right::Administer),
         PoolRequest::ReportUsage(_) => ("reporting the usage of a quota", Right::Serve),

@@ -1,4 +1,4 @@
-# A killed `checkpoint keep` showed a count that a delayed deletion ignored (open for read-only credentials)
+# A killed `checkpoint keep` showed a count that a delayed deletion ignored
 
 **Found by** a model's review of the [retention fence](../../retention-fence.md), with a proxy that delays requests.
 
@@ -8,6 +8,9 @@
 
 **Fix.** `get_retention` raises the fence to the epoch of the setting before it returns it, also for `None`. It thus costs one log entry and needs the pool service, if the run has a setting. It deletes nothing, so a deletion that its fence skips waits for the next beginning or commit.
 
-**Still open.** A read-only credential cannot raise the fence, because that would let a reader disable retention. Its `get_retention` can still return the count too early. `set_retention` could raise the fence first, and put the count on the condition that the setting and the last beginning are unchanged. That would cover all readers, but needs a retry that frequent beginnings can starve. It was not built.
+**Read-only credentials** could at first not raise the fence, because that seemed to let a reader disable retention. But a reader's leases already hold any checkpoint for 7 days at a
+time. So it may now raise the fence, up to the highest epoch that a group can have issued: a malicious one postpones retention by 61 minutes per request.
 
-**Test.** `killed_keep_allows_delayed_deletion`.
+**Rejected.** `set_retention` could raise the fence first, and put the count on the condition that the setting and the last beginning are unchanged. Frequent beginnings can starve that.
+
+**Tests.** `killed_keep_allows_delayed_deletion`, `killed_keep_misleads_read_only_client` and `reader_cannot_raise_the_retention_fence_into_the_future`.

@@ -10,11 +10,14 @@
 | A Rust writer's return from `main` cancelled its close. | Only the owner's handles delayed the drop of the runtime. | Attached handles do too. | `rust_exit_cancels_background_close` |
 | A wait never ended after a restore. | The polls repeated every `Unavailable`, also the refusal of a discarded history. | They return an error that still quotes that refusal after a whole timeout. The refusal reaches them as text within a connection's failure, so one constant both builds and identifies it. | `mpi_wait_hangs_after_restore` |
 | After one rank's failure, the others' puts raised `Fenced` without the cause. | The abort's fence has no message. | A fenced writer reads the stored result once, and returns its failure. | `test_put_after_a_failed_shared_commit_names_the_cause` |
+| The commit of a killed rank stayed pending. | The pool has the same records of a suspended rank. | A rank in the owner's process id namespace registers its process id with each stream. The owner fails the commit if such a process has ended and no close covers its stream, because no commit can then succeed. | `shared_commit_waits_for_dead_rank`, `shared_commit_outlasts_live_and_finished_ranks` |
+| An MPI wait stayed pending if the refused rank had closed its handle. | The failure went with the handle. | The process keeps the last 64 failed closes, and the helper looks them up by the attempt's id. | `mpi_wait_ignores_closed_refused_rank` |
 
 A writer whose put or close fails now stores that failure at once, so the commit no longer waits for it to start.
 
-**Cost.** One broadcast of 8 bytes per MPI beginning.
+**Cost.** One broadcast of 8 bytes per MPI beginning. One more value in the registration of each rank on the owner's host, and one listing per group every 2 s of a wait.
 
-**Not fixed.** A rank that is killed leaves the same records as one that is suspended or still computing, and no attempt expires. So its commit stays pending until
-a wait's timeout and an abort (`shared_commit_waits_for_dead_rank`). Rank 0's close and exit are not collective, so they cannot learn of a failure that the pool has not stored.
-A rank that has closed its handle no longer has a failure to pass on (`mpi_wait_ignores_closed_refused_rank`).
+**Not fixed.** A rank that dies on another host, or before its first call, leaves the commit pending until a wait's timeout and an abort
+(`shared_commit_waits_for_dead_remote_rank`). A launcher ends such an MPI job by itself. A heartbeat cannot tell that rank from a suspended one, and no attempt expires. A server could
+report that the rank's kernel has closed its connection, but a lost host closes nothing, and a proxy's restart would fail a live job; that was not built.
+Rank 0's close and exit are not collective, so they cannot learn of a failure that the pool has not stored.

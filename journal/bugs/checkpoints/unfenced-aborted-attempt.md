@@ -9,13 +9,13 @@ incremental variable, and step 3 committed those values.
 no array existed.
 
 **Fix.** A rank acquires the arrays only while its own attempt is open. It raises the fence in all groups if an older attempt
-ended unfenced. The first rank then requires that no array exists, and stores a marker for the others.
+ended unfenced. The first rank then deletes the arrays that exist, and stores a marker for the others.
 
 **Rejected.** Waiting in the abort or the beginning blocks on a worker of step 1 that may be waiting for the same thread.
-Deleting a foreign array by name races with the attempt's other ranks.
+Deleting a foreign array by name races with the attempt's other ranks, so the deletion requires its object id. The first fix
+refused such an array instead, so a worker that raced with the abort failed the successor's define.
 
 **Cost.** Up to three more requests in a rank's first incremental define after a background commit; later ranks no longer
-write. A worker that races with the abort itself can still create an array, and the successor's define then fails. A
-restart inherits no array that its checkpoint's manifest lacks.
+write. A restart inherits no array that its checkpoint's manifest lacks.
 
-**Tests.** Case `aborted_attempt_writes_into_successor`; `test_array_that_precedes_the_acquisition_is_refused`.
+**Tests.** Case `aborted_attempt_writes_into_successor`; `test_array_that_precedes_the_acquisition_is_removed`.

@@ -13,11 +13,14 @@ of losing data in a rare one. A block around the others protects them, also that
 |---|---|
 | Only `close()` counts | It breaks the manual's worker with one block, and every process pool. |
 | A worker confirms at its exit, or answers the commit while it lives | Every worker would poll, each commit would wait for the slowest poll, and a correct worker that ends with `os._exit` or is terminated by its pool would fail it. |
+| A worker confirms only at its exit, and the owner refuses one on its host that has ended without that | Tried with `atexit` and `multiprocessing`'s finalizers. Of 22 correct workers of `with multiprocessing.Pool(4)`, 5 never confirmed, because the pool terminates them. |
 | The same refusal for Rust's `close` | Built first. It refused the simulator's ranks, which use that call's right to write again. `close_permanently` gives the protection, and C and Fortran always have it. |
 | A reopened writer only makes the commit require every element | A run in which no worker reaches its second block would skip that check. Omitting the count always applies it, so the error recommends that. |
 | The worker's later put raises | It does not know whether the owner will use a shared commit, which is safe. |
 
 **Limit.** If the kill precedes the second block, that one run still commits (`worker_dies_after_its_block`). This matters for a program whose second block is rare.
+No library can refuse it. Until the kill, that worker runs the same library calls as the manual's worker with one block, and a process pool ends that one
+with a signal too. They differ only in code that never ran.
 A repetition killed one of 1 or 3 workers, each with four handles, at random times:
 
 | the worker's program | incomplete commits in 0.6.0 | with the refusal | refusals without a kill |

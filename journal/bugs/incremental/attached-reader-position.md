@@ -13,6 +13,10 @@ new root would stay at the restart. So an attempt from `Run::attach_writer` coun
 A pickled checkpoint has no run. The process remembers those that it has used, and a job without a position counts them as opened. Those that the process
 has opened itself do not count: a second run handle must leave the position as it is, and mpi4py's broadcast returns a copy on the root too.
 
+A pool's worker that continued one pickled checkpoint per task, each through a new run handle, counted all of them, and its second commit failed. Now a use after a commit of the
+process to that run replaces the uses before the attempt. Forgetting them at the commit itself would let a further handle continue from the latest checkpoint unnoticed.
+
 A process that gets the values by other means, such as a broadcast of arrays, cannot learn of the restart. It must name the base.
 
-**Tests.** Cases `mpi_open_on_other_root_loses_position`, `unpickled_restart_loses_position` and `mpi_changed_root_keeps_position`.
+**Tests.** Cases `mpi_open_on_other_root_loses_position`, `unpickled_restart_loses_position`, `mpi_changed_root_keeps_position` and `worker_reuses_pickled_restart`;
+`test_only_a_commit_ends_the_use_of_a_pickled_checkpoint`.

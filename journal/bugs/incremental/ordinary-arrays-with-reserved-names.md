@@ -9,6 +9,8 @@
 **Fix.** A job's first beginning and an import refuse a container that has had no beginning and has such an array. That costs a job one read. In a run,
 [only an attempt writes them](foreign-array-changes.md).
 
-**Limit.** A write to such a name that is concurrent with the container's very first beginning can pass both checks.
+**A race.** An array that was created between the first beginning's check and its first write was still deleted. Now that beginning raises the directory's fence to 1 and
+checks again, and an ordinary creation, replacement or rollback of such a name carries the token 0. So the second check sees the array, or its creation is refused. That costs one
+commit and one listing per container. A beginning that this check refuses leaves the fence, so the container's reserved names can no longer be created or replaced.
 
-**Tests.** `test_first_beginning_keeps_an_array_with_a_reserved_name`, and the case `import_deletes_plain_arrays`.
+**Tests.** `test_first_beginning_keeps_an_array_with_a_reserved_name`, and the cases `import_deletes_plain_arrays` and `first_beginning_deletes_concurrent_array`.

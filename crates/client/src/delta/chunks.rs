@@ -123,14 +123,11 @@ impl DeltaWriter {
             return Ok((key, changes));
         };
         let stored = Box::pin(self.container.list_stored_boxes(object, ChunkRegion { chunk, bounds })).await?;
-        let plan = tokio::task::spawn_blocking(move || {
+        let plan = crate::run_blocking_call(move || {
             changes.remove_repetitions();
             ChunkChanges { punched: changes.plan_punches(&stored), ..changes }
         });
-        Ok((
-            key,
-            plan.await.map_err(|error| Error::Io(format!("cannot plan the changes of object {object}: {error}")))?,
-        ))
+        Ok((key, plan.await?))
     }
 
     /// Each operation has its group and its count of boxes.

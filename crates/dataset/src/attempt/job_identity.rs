@@ -1,6 +1,6 @@
 //! Which job began a run's last attempt. The epoch of that value is the attempt's serial number.
 
-use epochstore_client::run_settings::{LAST_BEGIN_AKEY, SETTINGS_DKEY};
+use epochstore_client::run_settings::{LAST_BEGIN_AKEY, RESERVED_NAMES_FENCE, SETTINGS_DKEY};
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
 use epochstore_protocol::draw_random_id;
 
@@ -119,6 +119,15 @@ pub(super) async fn verify_no_ordinary_arrays(object: &Object) -> Result<()> {
     if load_last_begin(object).await?.is_some() {
         return Ok(());
     }
+    // A refusal before the fence leaves the container's arrays replaceable. After the fence, no such array can be created.
+    verify_no_reserved_names(object).await?;
+    let mut batch = object.get_container().begin_batch();
+    batch.raise_directory_fence(RESERVED_NAMES_FENCE);
+    batch.commit().await?;
+    verify_no_reserved_names(object).await
+}
+
+async fn verify_no_reserved_names(object: &Object) -> Result<()> {
     let container = object.get_container();
     let list_names = |prefix| list_array_names(container, prefix, &ReadPosition::Latest);
     let (incremental_names, attempt_names) =

@@ -7,6 +7,7 @@
 //! | target | the elements that a get asks for |
 //! | transfer | what a target needs from a piece of some pattern |
 
+mod bitmap;
 mod blocks;
 mod box_tree;
 mod decomposition;
@@ -23,6 +24,7 @@ mod tests;
 mod transfer;
 mod union;
 
+pub(crate) use bitmap::CoverageBitmap;
 pub(crate) use blocks::{Block, BlockGrid, SHORT_ROW_BYTES, copy_row};
 pub(crate) use box_tree::{BoxArray, BoxTree, Intervals};
 pub use decomposition::{BoxList, Decomposition};

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochstore_client::{Coordinates, Selection};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Hyperslab;
@@ -64,6 +65,46 @@ impl TryFrom<StoredPattern> for Pattern {
 }
 
 impl Pattern {
+    /// Calls `visit` with parts of the encoded pattern in `bytes` that have up to `run_count_max` runs each, and so takes no
+    /// memory per run. Returns the count of its elements, or `None` unless it is valid for `shape`.
+    pub(crate) fn visit_stored_parts(
+        bytes: &[u8],
+        shape: &[u64],
+        run_count_max: usize,
+        mut visit: impl FnMut(&Self),
+    ) -> Option<u64> {
+        fn take_item<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+            let (item, remainder) = postcard::take_from_bytes(bytes).ok()?;
+            *bytes = remainder;
+            Some(item)
+        }
+        let mut visit_valid = |part: Self| part.is_valid(shape).then(|| (visit(&part), part.get_element_count()).1);
+        let mut runs_bytes = bytes;
+        // The indexes of the variants of `StoredPattern`.
+        let is_repeated = match take_item::<u32>(&mut runs_bytes)? {
+            variant @ (1 | 2) => variant == 2,
+            _ => return visit_valid(postcard::from_bytes(bytes).ok()?),
+        };
+        let run_count = take_item::<usize>(&mut runs_bytes).filter(|&run_count| run_count > 0)?;
+        let (period, repeat_count) = if is_repeated {
+            let mut remainder = runs_bytes;
+            (0..run_count).try_for_each(|_| take_item::<(u64, u64)>(&mut remainder).map(drop))?;
+            take_item(&mut remainder)?
+        } else {
+            (1, 1)
+        };
+        let (mut end, mut element_count) = (0u64, 0u64);
+        for first in (0..run_count).step_by(run_count_max) {
+            let runs = (0..run_count_max.min(run_count - first)).map(|_| take_item(&mut runs_bytes));
+            let mut runs: Vec<(u64, u64)> = runs.collect::<Option<_>>()?;
+            runs[0].0 = runs[0].0.checked_add(end)?;
+            end = runs.iter().try_fold(0u64, |end, &(gap, length)| end.checked_add(gap)?.checked_add(length))?;
+            let part = StoredPattern::RepeatedRuns { runs, period, repeat_count }.try_into().ok()?;
+            element_count = element_count.checked_add(visit_valid(part)?)?;
+        }
+        Some(element_count)
+    }
+
     pub(crate) fn get_element_count(&self) -> u64 {
         match self {
             Self::Slab(slab) => slab.get_element_count(),

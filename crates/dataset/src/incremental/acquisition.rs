@@ -10,13 +10,14 @@ use epochstore_protocol::Backoff;
 
 use crate::attempt_record::{AttemptRecord, AttemptStatus, load_attempt_records};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
-use crate::record::{list_array_names, open_run_object};
+use crate::read::run_loads;
+use crate::record::open_run_object;
 use crate::run::index_checkpoints;
 
 /// The delay between two checks for the end of earlier commits doubles from the minimum to the maximum.
 const POLL_DELAY_MIN: Duration = Duration::from_millis(5);
 const POLL_DELAY_MAX: Duration = Duration::from_secs(1);
-/// Exists among an attempt's values once one of its ranks has fenced all older attempts, and then found no array.
+/// Exists among an attempt's values once one of its ranks has fenced all older attempts, and removed their arrays.
 const ACQUIRED_AKEY: &[u8] = b"acquired_arrays";
 
 /// Gives the incremental arrays to an `attempt` with [`super::IncrementalAccess::AfterCommits`], once no older one is open.
@@ -38,15 +39,14 @@ pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) ->
         batch.raise_directory_fence(attempt.serial);
         batch.commit().await?;
     }
-    match list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?.first() {
-        None => object.put(dkey.as_bytes(), ACQUIRED_AKEY, "").await.map(drop),
-        // Another rank of this attempt has created the array.
-        Some(_) if is_acquired().await? => Ok(()),
-        Some(name) => Err(Error::ConditionFailed(format!(
-            "a rank of an ended attempt has created the array {name:?}; abort step {} and begin it again",
-            attempt.step
-        ))),
+    let arrays = container.list_arrays(INCREMENTAL_PREFIX, &ReadPosition::Latest).await?.value;
+    // This attempt's ranks create arrays only after the marker. So without it, these are of ended attempts.
+    if !arrays.is_empty() && is_acquired().await? {
+        return Ok(());
     }
+    // Another rank may have deleted one meanwhile, and created its own under that name.
+    run_loads(arrays.iter().map(|array| container.delete_same_array(array)).collect()).await?;
+    object.put(dkey.as_bytes(), ACQUIRED_AKEY, "").await.map(drop)
 }
 
 /// Returns the run's records once `attempt` is the oldest open one.

@@ -3,6 +3,7 @@
 use epochstore_client::{Array, Error, ReadPosition, Result, Selection};
 use epochstore_protocol::{Threshold, define_threshold};
 
+use super::fetch::GetMemory;
 use crate::geometry::{
     ByteCursor, PIECE_COUNT_MAX, Pattern, SLAB_BYTES_MAX, Slab, Strides, Union, count_chunks, measure_union,
 };
@@ -115,6 +116,7 @@ impl ArrayReader<'_> {
     async fn read_slabs(&self, slabs: &[Slab], byte_count: u64, strides: &Strides, buffer: &mut [u8]) -> Result<()> {
         let element_bytes = self.definition.get_element_bytes();
         let boxes: Vec<_> = slabs.iter().map(|slab| slab.part.get_bounds()).collect();
+        let _charge = GetMemory::charge_bytes(self.array.get_container().get_pool(), byte_count as usize).await?;
         let (mut fetched, mut selected) = (vec![0; byte_count as usize], Vec::new());
         self.read_boxes(&boxes, &mut fetched).await?;
         let mut rest = &fetched[..];

@@ -374,7 +374,11 @@ impl OutputBuffer {
 impl LoadedTable {
     /// Returns the stored address of each of the logical `units`, none of which follows the last.
     pub(crate) async fn locate_units(&self, units: &[u64]) -> Result<Vec<u64>> {
-        let addresses = units.iter().map(|unit| unit.saturating_mul(Stream::UNIT_BYTES.get_value() as u64));
+        self.locate_addresses(units.iter().map(|unit| unit.saturating_mul(Stream::UNIT_BYTES.get_value() as u64))).await
+    }
+
+    /// Returns the stored address of each of `addresses`, none of which is inside an encoded group.
+    pub(super) async fn locate_addresses(&self, addresses: impl Iterator<Item = u64> + Clone) -> Result<Vec<u64>> {
         let Some(index) = self.location.get_block_index() else { return Ok(addresses.collect()) };
         let pages = load_pages(addresses.clone().map(|address| (self, address)).collect()).await?;
         addresses.map(|address| pages[&(self.id, index.find_page(address))].locate_unit(address)).collect()

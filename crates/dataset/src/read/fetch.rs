@@ -1,11 +1,13 @@
 //! Reads the bytes of planned steps from their streams, and moves them into the caller's buffer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use epochstore_client::{Coordinates, Result};
+use epochstore_client::{Coordinates, MemoryAccount, MemoryCharge, MemoryUse, Pool, Result};
 use epochstore_protocol::{StridedSpan, Threshold, count_span_bytes, define_threshold};
 use futures::future::{BoxFuture, RemoteHandle};
 use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use smallvec::SmallVec;
 
 use super::blocks::gather_logical_spans;
@@ -26,6 +28,26 @@ const SCATTERED_BATCH_COUNT_MAX: u64 = 6;
 
 /// The fetched bytes of one step.
 pub(super) type StepData = SmallVec<[Bytes; 2]>;
+
+/// Charges the buffers of all blocking gets of one connection to the memory bound.
+pub(super) struct GetMemory(Arc<MemoryAccount>);
+
+impl Default for GetMemory {
+    fn default() -> Self {
+        Self(MemoryAccount::new(MemoryUse::QueuedWrites, 0))
+    }
+}
+
+impl GetMemory {
+    /// The caller must hold no other charge of the connection's gets.
+    pub(super) async fn charge_bytes(pool: &Pool, byte_count: usize) -> Result<MemoryCharge> {
+        Ok(pool.get_extension::<Self>().0.charge_in_order(pool.get_session(), byte_count).await?)
+    }
+
+    fn try_charge_bytes(pool: &Pool, byte_count: usize) -> Option<MemoryCharge> {
+        pool.get_extension::<Self>().0.try_charge_bytes(byte_count)
+    }
+}
 
 /// The caller's buffer.
 pub(crate) struct Destination<'a> {
@@ -53,17 +75,17 @@ impl Destination<'_> {
     pub(super) async fn run_plan(&mut self, planner: &Planner, mut plan: ReadPlan, limit: &BufferLimit) -> Result<()> {
         self.fill_if_needed(&plan);
         loop {
-            self.run_steps(plan.steps, limit).await?;
+            self.run_steps(planner.get_pool(), plan.steps, limit).await?;
             let Some(cursor) = plan.remainder else { return Ok(()) };
             plan = planner.continue_plan(cursor)?;
         }
     }
 
     /// The runtime receives while the caller's thread copies.
-    async fn run_steps(&mut self, steps: Vec<Step>, limit: &BufferLimit) -> Result<()> {
+    async fn run_steps(&mut self, pool: &Pool, steps: Vec<Step>, limit: &BufferLimit) -> Result<()> {
         let scattered_batch_count = choose_scattered_batch_count(&steps);
         let mut steps = steps.into_iter().peekable();
-        let mut batches = std::iter::from_fn(move || {
+        let batches = std::iter::from_fn(move || {
             let (mut batch, mut byte_count, mut stream_count) = (Vec::<Step>::new(), 0, 0);
             while let Some(step) = steps.next_if(|_| {
                 !BATCH_BYTES_MAX.is_reached_by(byte_count)
@@ -74,14 +96,24 @@ impl Destination<'_> {
                 stream_count += usize::from(batch.last().is_none_or(|last| last.table.id != step.table.id));
                 batch.push(step);
             }
-            (!batch.is_empty()).then(|| start_batch(batch, scattered_batch_count.is_some()))
+            (!batch.is_empty()).then_some(batch)
         });
-        let mut started = FuturesOrdered::new();
+        let (mut batches, mut started) = (batches.peekable(), FuturesOrdered::new());
         loop {
             let batch_count = (2 * limit.compute_bytes()).div_ceil(BATCH_BYTES_MAX.get_value()) as usize;
             let batch_count = batch_count.min(scattered_batch_count.unwrap_or(usize::MAX));
-            started.extend(batches.by_ref().take(batch_count.saturating_sub(started.len())));
-            let Some((steps, data)) = started.next().await.transpose()? else { return Ok(()) };
+            while started.len() < batch_count
+                && let Some(byte_count) = batches.peek().map(|batch| count_buffer_bytes(batch))
+            {
+                let charge = match started.is_empty() {
+                    true => Some(GetMemory::charge_bytes(pool, byte_count).await?),
+                    false => GetMemory::try_charge_bytes(pool, byte_count),
+                };
+                let Some(charge) = charge else { break };
+                let batch = start_batch(batches.next().unwrap_or_default(), scattered_batch_count.is_some());
+                started.push_back(batch.map_ok(|fetched| (charge, fetched)));
+            }
+            let Some((_charge, (steps, data))) = started.next().await.transpose()? else { return Ok(()) };
             self.deliver_steps(&steps, &data);
             limit.record_delivery(count_fetched_bytes(&steps));
         }
@@ -95,6 +127,12 @@ pub(super) fn compute_batch_bytes(limit_bytes: u64) -> u64 {
 
 pub(super) fn count_fetched_bytes(steps: &[Step]) -> u64 {
     steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum()
+}
+
+/// Compressed bytes are in memory both before and after their decoding.
+fn count_buffer_bytes(steps: &[Step]) -> usize {
+    let count_copies = |step: &Step| 1 + u64::from(step.table.location.get_block_index().is_some());
+    steps.iter().map(|step| step.transfer.get_fetched_bytes() * count_copies(step)).sum::<u64>() as usize
 }
 
 /// Returns the upper bound of the batches in flight, if `steps` are scattered.

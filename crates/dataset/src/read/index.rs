@@ -5,6 +5,7 @@ use std::sync::Arc;
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamId, StreamReader};
 use epochstore_protocol::{Ticket, draw_random_id};
 use foldhash::{HashMap, HashSet};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::cache::{CacheScope, LoadCache, run_indexed_loads};
 use super::decoded_blocks::DecodedBlockCache;
@@ -15,13 +16,19 @@ use crate::format::{
     Manifest, ManifestHead, ManifestStream, ManifestVariable, StreamFormat, StreamLocation, Tiling,
     decompress_manifest, decompress_record, get_stored_item,
 };
-use crate::geometry::{Pattern, Union, measure_union};
+use crate::geometry::{CoverageBitmap, Pattern, Union, measure_union};
 use crate::{Attribute, Hyperslab};
 
 /// The size lists of this many streams are read at once.
 const SIZE_LIST_BATCH_COUNT: usize = 2048;
 /// An unreadable copy of the manifest can take a timeout to fail, so a read tries only this many.
 const TRIED_COPY_COUNT_MAX: u64 = 4;
+/// A union of more runs than this is measured with bitmaps, if its pieces have one in [`BITMAP_SPARSITY_MAX`] elements or more.
+const LOADED_RUN_COUNT_MAX: u64 = 1 << 20;
+const BITMAP_SPARSITY_MAX: u64 = 64;
+/// That is 64 MiB. Each bitmap reads the lists again.
+const BITMAP_ELEMENT_COUNT_MAX: u64 = 1 << 29;
+const CONCURRENT_LIST_COUNT: usize = 16;
 
 pub(crate) struct CheckpointIndex {
     /// The attempt's object.
@@ -125,7 +132,7 @@ impl CheckpointIndex {
         }
     }
 
-    /// Returns the stored size of each variable's pieces, overwritten ones included. It reads the end of every stream.
+    /// Returns the stored size of each variable's pieces, without freed units. It reads the end of every stream.
     pub(crate) async fn load_stored_sizes(&self) -> Result<Vec<u64>> {
         let mut totals = vec![0u64; self.manifest.variables.len()];
         for entries in self.directories.list_streams().await?.chunks(SIZE_LIST_BATCH_COUNT) {
@@ -141,6 +148,12 @@ impl CheckpointIndex {
                     totals[variable as usize] =
                         get_stored_item(&totals, variable, "variable")?.saturating_add(byte_count);
                 }
+            }
+            let entries = Vec::from_iter(entries.iter().filter(|entry| !entry.freed_units.is_empty()));
+            let freed =
+                run_indexed_loads(entries.len(), |index| self.tables.measure_freed_bytes(entries[index])).await?;
+            for (variable, byte_count) in freed.into_iter().flatten() {
+                totals[variable as usize] = totals[variable as usize].saturating_sub(byte_count);
             }
         }
         Ok(totals)
@@ -164,10 +177,35 @@ impl CheckpointIndex {
         let boxes = entries.iter().filter(|entry| !streams.contains(&entry.stream.location.id));
         let mut patterns = Vec::from_iter(boxes.map(|entry| Pattern::Slab(entry.region.hull.get_box().into())));
         patterns.retain(|pattern| pattern.is_valid(&whole.count));
-        let loads = run_indexed_loads(others.len(), |index| self.tables.load_patterns(&others[index].stream, variable));
-        patterns.extend(loads.await?.into_iter().flatten().map(|(_, pattern)| pattern));
+        let tables = Vec::from_iter(others.iter().map(|entry| self.tables.open_table(&entry.stream)));
+        let loads =
+            run_indexed_loads(tables.len(), |index| self.tables.find_pieces(&tables[index], variable, |_| true));
+        let pieces = loads.await?.concat();
+        let sum_pieces = |count: fn(&LoadedPiece) -> u64| pieces.iter().map(count).fold(0, u64::saturating_add);
+        if sum_pieces(LoadedPiece::estimate_run_count) > LOADED_RUN_COUNT_MAX
+            && sum_pieces(LoadedPiece::get_element_count) >= whole.get_element_count() / BITMAP_SPARSITY_MAX
+        {
+            return self.measure_with_bitmaps(&patterns, &pieces, &whole.count).await;
+        }
+        patterns
+            .extend(run_indexed_loads(pieces.len(), |index| self.tables.load_pattern(&pieces[index], variable)).await?);
         let patterns = Vec::from_iter(indexmap::IndexSet::<_>::from_iter(patterns));
         Ok(measure_union(&patterns, &whole.count, self.get_variable(variable).definition.select_all()))
+    }
+
+    async fn measure_with_bitmaps(&self, boxes: &[Pattern], pieces: &[LoadedPiece], shape: &[u64]) -> Result<Union> {
+        let mut union = Union::default();
+        for mut bitmap in CoverageBitmap::iter_regions(shape, BITMAP_ELEMENT_COUNT_MAX) {
+            boxes.iter().for_each(|pattern| bitmap.add_pattern(pattern, shape));
+            let load_list =
+                |index: usize| self.tables.load_stored_list(&pieces[index]).map_ok(move |list| (index, list));
+            let mut lists = stream::iter(0..pieces.len()).map(load_list).buffer_unordered(CONCURRENT_LIST_COUNT);
+            while let Some((index, list)) = lists.try_next().await? {
+                pieces[index].visit_pattern(&list, shape, |part| bitmap.add_pattern(part, shape))?;
+            }
+            bitmap.add_to_union(&mut union);
+        }
+        Ok(union)
     }
 
     fn open_reader(&self, stream: ManifestStream, length: u64) -> StreamReader {

@@ -81,6 +81,10 @@ impl PlanCache {
 }
 
 impl Planner {
+    pub(super) fn get_pool(&self) -> &epochstore_client::Pool {
+        self.index.object.get_container().get_pool()
+    }
+
     pub(super) fn new(index: Arc<CheckpointIndex>, decomposition: Decomposition) -> Self {
         let id = index.plans.planner_count.fetch_add(1, Ordering::Relaxed);
         Self { id, index, decomposition, plan_count: 0.into(), target_list: OnceLock::new() }

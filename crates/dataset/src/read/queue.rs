@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use epochstore_client::{Error, Result};
+use epochstore_client::{Error, MemoryAccount, MemoryCharge, MemoryUse, Result};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
@@ -196,23 +196,31 @@ struct Worker {
     planners: PlannerCache,
     /// The planned gets, each with the count of its undelivered steps. Those are in `batches`, then in `unfetched`.
     planned: VecDeque<(QueuedGet, usize)>,
-    batches: VecDeque<(FetchedBatch, u64)>,
+    batches: VecDeque<(FetchedBatch, u64, MemoryCharge)>,
     unfetched: std::vec::IntoIter<Step>,
 }
 
 impl Worker {
     /// Gets that start during a fetch accumulate, so batches grow when the pool is slower than the caller.
     async fn run_gets(mut self, queue: &GetQueue, limit: &BufferLimit) -> Result<()> {
+        // Not that of the blocking gets, for which this task waits while it holds charges.
+        let account = MemoryAccount::new(MemoryUse::QueuedWrites, 0);
         loop {
             loop {
                 let started_bytes: u64 = self.batches.iter().map(|batch| batch.1).sum();
                 let batch_bytes =
                     limit.bytes_max.saturating_sub(started_bytes).min(compute_batch_bytes(limit.compute_bytes()));
-                if started_bytes >= limit.compute_bytes() || !self.start_batch(queue, batch_bytes).await? {
+                let charge = match self.batches.is_empty() {
+                    true => Some(account.charge_bytes(batch_bytes as usize).await),
+                    false if started_bytes < limit.compute_bytes() => account.try_charge_bytes(batch_bytes as usize),
+                    false => None,
+                };
+                let Some(charge) = charge else { break };
+                if !self.start_batch(queue, batch_bytes, charge).await? {
                     break;
                 }
             }
-            if let Some((batch, byte_count)) = self.batches.pop_front() {
+            if let Some((batch, byte_count, _charge)) = self.batches.pop_front() {
                 let (steps, data) = batch.await?;
                 self.deliver_batch(queue, &steps, &data);
                 limit.record_delivery(byte_count);
@@ -229,7 +237,7 @@ impl Worker {
     }
 
     /// Fetches the next steps, until they have `batch_bytes`. Returns whether there were any.
-    async fn start_batch(&mut self, queue: &GetQueue, batch_bytes: u64) -> Result<bool> {
+    async fn start_batch(&mut self, queue: &GetQueue, batch_bytes: u64, mut charge: MemoryCharge) -> Result<bool> {
         let (mut steps, mut byte_count) = (Vec::new(), 0);
         while byte_count < batch_bytes && !BATCH_STEP_COUNT_MAX.is_reached_by(steps.len()) {
             if let Some(step) = self.unfetched.next() {
@@ -243,7 +251,8 @@ impl Worker {
             self.deliver_batch(queue, &[], &[]);
         }
         let has_steps = !steps.is_empty();
-        self.batches.extend(has_steps.then(|| (spawn_task(fetch_batch(steps)), byte_count)));
+        charge.shrink_to(byte_count as usize);
+        self.batches.extend(has_steps.then(|| (spawn_task(fetch_batch(steps)), byte_count, charge)));
         Ok(has_steps)
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use epochstore_client::{Coordinates, Error, Object, ReadPosition, Result, Selection, StreamId, StreamReader};
+use epochstore_client::{Coordinates, Error, Object, ReadPosition, Result, Selection, Stream, StreamId, StreamReader};
 use epochstore_protocol::{Threshold, Ticket, define_threshold};
 use foldhash::{HashMap, HashSet};
 use serde::de::DeserializeOwned;
@@ -14,13 +14,16 @@ use super::cache::{CacheScope, LoadCache};
 use super::decoded_blocks::DecodedBlockCache;
 use crate::format::{
     Manifest, ShortDigest, StoredList, StoredPiece, StreamEntry, StreamLocation, TABLE_HEADER_BYTES, TICKET_SLOT,
-    TableHeader, TableItem, TicketList, convert_legacy_table, decompress_record, get_stored_item,
+    TableHeader, TableItem, TicketList, convert_legacy_table, decompress_bytes, decompress_record, get_stored_item,
 };
 use crate::geometry::{BoxTree, Intervals, Pattern};
 use crate::{Hyperslab, VariableDefinition};
 
 /// A table is fetched and cached in blocks of this size. A longer item is fetched by itself.
 const BLOCK_BYTES: Threshold<u64> = define_threshold!(16 << 10, 24..=200);
+
+/// A list that is only visited is decoded in parts of this many runs.
+const VISITED_RUN_COUNT_MAX: usize = 1 << 16;
 
 /// A piece's ticket, stream and address. Where pieces overlap, the highest wins.
 pub(crate) type PieceOrder = (Ticket, StreamId, u64);
@@ -164,6 +167,27 @@ impl TableCache {
         Ok(patterns)
     }
 
+    /// Returns each variable of a stream, with the stored size of its pieces in freed units.
+    pub(super) async fn measure_freed_bytes(&self, entry: &StreamEntry) -> Result<Vec<(u32, u64)>> {
+        let (table, mut sizes) = (self.open_table(entry), Vec::new());
+        let locate_unit = |unit: u64| unit.saturating_mul(Stream::UNIT_BYTES.get_value() as u64);
+        for &variable in self.list_variables(&table)? {
+            let Some(pieces) = self.load_variable(&table, variable).await? else { continue };
+            pieces.check_end(&table)?;
+            let mut bounds = Vec::new();
+            for addresses in pieces.list_address_ranges() {
+                let first = entry.freed_units.partition_point(|units| locate_unit(units.end) <= addresses.start);
+                let freed = entry.freed_units[first..].iter().map(|units| [units.start, units.end].map(locate_unit));
+                let freed = freed.take_while(|[start, _]| *start < addresses.end);
+                bounds.extend(freed.flat_map(|ends| ends.map(|address| address.clamp(addresses.start, addresses.end))));
+            }
+            let stored_bounds = table.locate_addresses(bounds.into_iter()).await?;
+            let lengths = stored_bounds.chunks(2).map(|ends| ends[1].saturating_sub(ends[0]));
+            sizes.push((variable, lengths.fold(0, u64::saturating_add)));
+        }
+        Ok(sizes)
+    }
+
     /// Returns the pieces of `variable` whose bounds `is_match` accepts. See [`BoxTree::iter_matching`].
     pub(super) async fn find_pieces(
         &self,
@@ -219,6 +243,12 @@ impl TableCache {
         Ok(pattern)
     }
 
+    /// Returns the stored list of `piece` for [`LoadedPiece::visit_pattern`]. It is empty for a hyperslab.
+    pub(super) async fn load_stored_list(&self, piece: &LoadedPiece) -> Result<Bytes> {
+        let PieceElements::List(list) = &piece.elements else { return Ok(Bytes::new()) };
+        self.load_item_bytes(&piece.table, list.item).await
+    }
+
     async fn load_variable(&self, table: &LoadedTable, variable: u32) -> Result<Option<VariablePieces>> {
         let Some(slot) = self.find_slot(table, variable)? else { return Ok(None) };
         let ((first_address, item), definition) = (self.load_slot(table, slot).await?, self.get_definition(variable));
@@ -252,8 +282,12 @@ impl TableCache {
     }
 
     async fn load_item<T: DeserializeOwned>(&self, table: &LoadedTable, item: TableItem) -> Result<T> {
+        decompress_record(&self.load_item_bytes(table, item).await?)
+    }
+
+    async fn load_item_bytes(&self, table: &LoadedTable, item: TableItem) -> Result<Bytes> {
         let (header, first_block) = self.load_header(table).await?;
-        decompress_record(&self.read_bytes(table, first_block, header.locate_item(item)).await?)
+        self.read_bytes(table, first_block, header.locate_item(item)).await
     }
 
     /// Also returns the first block.
@@ -411,6 +445,20 @@ impl VariablePieces {
         self.first_address.saturating_add(offset.gap_bytes).saturating_add(own_bytes)
     }
 
+    /// Joins consecutive pieces, because those can share blocks.
+    fn list_address_ranges(&self) -> Vec<Range<u64>> {
+        let (pieces, mut ranges) = (&self.sequence.pieces, Vec::<Range<u64>>::new());
+        for (index, &(_, offset)) in pieces.iter().enumerate() {
+            let element_count = pieces.get(index + 1).map_or(self.sequence.end, |next| next.1).element_count;
+            let [start, end] = [offset, SequenceOffset { element_count, ..offset }].map(|it| self.compute_address(it));
+            match ranges.last_mut() {
+                Some(last) if last.end == start => last.end = end,
+                _ => ranges.push(start..end),
+            }
+        }
+        ranges
+    }
+
     fn check_end(&self, table: &LoadedTable) -> Result<()> {
         let end = self.compute_address(self.sequence.end);
         if end > table.location.table_offset.min(isize::MAX as u64) {
@@ -436,6 +484,35 @@ impl LoadedTable {
 }
 
 impl LoadedPiece {
+    /// Calls `visit` with parts of the pattern that take little memory.
+    pub(super) fn visit_pattern(
+        &self,
+        stored_list: &[u8],
+        shape: &[u64],
+        mut visit: impl FnMut(&Pattern),
+    ) -> Result<()> {
+        match &self.elements {
+            PieceElements::Slab(slab) => visit(&Pattern::Slab(slab.clone())),
+            PieceElements::List(list) => {
+                let bytes = decompress_bytes(stored_list)?;
+                if Pattern::visit_stored_parts(&bytes[1..], shape, VISITED_RUN_COUNT_MAX, visit)
+                    != Some(list.element_count)
+                {
+                    return Err(self
+                        .table
+                        .build_error(format_args!("{list:?} does not match its runs or shape {shape:?}")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns about how many runs its list has. An irregular one takes a byte or more per two runs.
+    pub(super) fn estimate_run_count(&self) -> u64 {
+        let PieceElements::List(list) = &self.elements else { return 0 };
+        list.element_count.min(list.item.length.saturating_mul(2))
+    }
+
     pub(super) fn get_order(&self) -> PieceOrder {
         (self.ticket, self.table.id, self.address)
     }

@@ -87,7 +87,7 @@ impl TransferOptions {
         transfer_file: impl Fn(u32, &Pipeline) -> F,
     ) -> Result<()> {
         self.progress.add_total_bytes(files.iter().copied().map(count_bytes).sum());
-        let pipeline = Pipeline::new(self.progress.clone());
+        let pipeline = Pipeline::new(self.progress.clone())?;
         Ok(pipeline.transfer_files(files, |file| transfer_file(file, &pipeline)).await?)
     }
 }

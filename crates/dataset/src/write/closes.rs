@@ -6,8 +6,10 @@ use bytes::Bytes;
 use epochstore_client::{Error, Object, Result, Stream};
 use epochstore_protocol::Backoff;
 
+use super::processes::has_process_ended;
+use super::writers::{CLOSE_AKEY_PREFIX, PROCESS_AKEY_PREFIX};
 use super::{WriterTable, build_failure_error};
-use crate::format::{CloseRecord, WriterState};
+use crate::format::{CloseRecord, ProcessRecord, WriterState};
 
 const POLL_DELAY_MIN: Duration = Duration::from_millis(1);
 const POLL_DELAY_MAX: Duration = Duration::from_millis(250);
@@ -77,11 +79,13 @@ pub(crate) struct CloseWatcher {
     /// A close never changes its writer, so each is read once.
     known_akeys: foldhash::HashSet<Bytes>,
     writer_ids: foldhash::HashSet<u64>,
+    /// By the name of their streams.
+    processes: foldhash::HashMap<u64, ProcessRecord>,
 }
 
 impl CloseWatcher {
     pub(crate) fn new(writers: WriterTable) -> Self {
-        Self { writers, known_akeys: Default::default(), writer_ids: Default::default() }
+        Self { writers, known_akeys: Default::default(), writer_ids: Default::default(), processes: Default::default() }
     }
 
     /// Returns the count of the attached writers that have closed permanently. Fails if one has reported a failure.
@@ -96,6 +100,44 @@ impl CloseWatcher {
             self.known_akeys.insert(akey);
         }
         Ok(self.writer_ids.len())
+    }
+
+    /// Fails if a process of this host has ended with a stream that no close covers, so that no commit can succeed.
+    pub(crate) async fn verify_processes(&mut self, step: i64) -> Result<()> {
+        self.load_processes().await?;
+        let mut ended = self.list_unclosed_streams();
+        ended.retain(|name| has_process_ended(self.processes[name].process_id));
+        if ended.is_empty() {
+            return Ok(());
+        }
+        // The process may have closed just before its exit.
+        self.load_processes().await?;
+        self.count_closed_writers(step).await?;
+        match ended.intersection(&self.list_unclosed_streams()).next() {
+            None => Ok(()),
+            Some(name) => {
+                let process_id = self.processes[name].process_id;
+                Err(build_failure_error(step, &format!("process {process_id} has ended without closing its handle")))
+            }
+        }
+    }
+
+    async fn load_processes(&mut self) -> Result<()> {
+        let parse_name = |akey: &Bytes| akey.last_chunk().copied().map(u64::from_be_bytes);
+        let is_new = |akey: &Bytes| parse_name(akey).is_some_and(|name| !self.processes.contains_key(&name));
+        for (akey, state) in self.writers.load_selected_states(PROCESS_AKEY_PREFIX, is_new).await? {
+            if let (Some(name), WriterState::Process(record)) = (parse_name(&akey), state) {
+                self.processes.insert(name, record);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each handle's last stream in `processes`, unless it is known to be closed.
+    fn list_unclosed_streams(&self) -> foldhash::HashSet<u64> {
+        let earlier = foldhash::HashSet::from_iter(self.processes.values().filter_map(|record| record.previous_stream));
+        let is_closed = |name: &u64| self.known_akeys.contains(&[CLOSE_AKEY_PREFIX, &name.to_be_bytes()].concat()[..]);
+        self.processes.keys().copied().filter(|name| !earlier.contains(name) && !is_closed(name)).collect()
     }
 }
 

@@ -30,7 +30,7 @@ pub(super) struct FailureReport {
 }
 
 /// Records a cancellation or a panic, unless its output is taken.
-struct InterruptionGuard<'a>(Option<&'a Output>);
+struct InterruptionGuard<'a>(Option<&'a Arc<Output>>);
 
 impl Output {
     /// Runs a whole put, declaration or lookup of a variable. Any failure other than a refused argument is permanent.
@@ -71,9 +71,17 @@ impl Output {
         self.queue.record_failure(build_failure_error(self.step, reason));
     }
 
-    /// Fails every later call and the writes in flight, as a cancelled put does.
-    pub(crate) fn record_interruption(&self) {
+    /// Fails every later call and the writes in flight, as a cancelled put does. That may precede the registration of a stream,
+    /// so the writer's other handles fail too, and the failure is stored in the background.
+    pub(crate) fn record_interruption(self: &Arc<Self>) {
         drop(self.queue.create_guard());
+        if let (Ok(()), Err(error)) = (self.check_open(), self.check_failure()) {
+            self.group.record_failure(&error);
+            if !self.is_owner {
+                let (output, session) = (self.clone(), self.object.get_container().get_pool().get_session());
+                session.get_runtime().spawn(async move { output.publish_failure(false).await });
+            }
+        }
     }
 
     pub(crate) fn check_failure(&self) -> Result<()> {

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_client::{Error, Object, ReadPosition, Result};
 use epochstore_protocol::{Threshold, define_threshold};
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 
 use super::build_failure_error;
 use super::pages::{PageStreams, write_streams};
 use super::reclamation::{free_overwritten_units, measure_live_bytes, should_search_overwrites};
 use super::replication::{choose_variables, read_variables};
-use super::schemas::{load_schemas, split_digest};
+use super::schemas::{PartDigest, split_digest, visit_schemas};
 use super::stream_set::{EarlierManifest, StreamSet};
+use super::string_reclamation::free_overwritten_strings;
 use crate::VariableDefinition;
 use crate::attributes::{AttributeSet, FILL_VALUE_ATTRIBUTE};
 use crate::format::{
@@ -52,6 +53,7 @@ pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<
             WriterState::Accepting
             | WriterState::Closed(_)
             | WriterState::Reopened
+            | WriterState::Process(_)
             | WriterState::LegacyInBlock
             | WriterState::LegacyIdle
             | WriterState::LegacyUnclosed
@@ -77,16 +79,15 @@ pub(crate) async fn merge_records(
     flushed: &FlushedStreams,
     earlier: EarlierManifest<'_>,
 ) -> Result<MergedAttempt> {
-    let schemas = load_schemas(object, &flushed.records).await?;
+    let (definitions, attributes, schema_digests) = merge_schemas(object, &flushed.records).await?;
     let mut streams = Vec::from_iter(flushed.records.iter().map(|record| {
         (
-            schemas.get_index_of(&split_digest(record)[0]).expect("every record's schema was loaded") as u32,
+            schema_digests.get_index_of(&split_digest(record)[0]).expect("every record's schema was loaded") as u32,
             record.clone(),
         )
     }));
     // Ranks with neighbouring elements then share a page of the stream table.
     streams.sort_by_cached_key(|(_, record)| StoredRegion::find_first_start(&record.footprints));
-    let (definitions, attributes) = merge_schemas(schemas.into_values())?;
     let (definitions, stream_count) = (Arc::new(definitions), streams.len());
     let map = object.get_container().get_pool().get_session().get_placement().get_map().clone();
     let copy_count = count_manifest_copies(stream_count, map.parameters.group_count);
@@ -133,26 +134,32 @@ pub(crate) fn count_manifest_copies(stream_count: usize, group_count: u16) -> us
     copy_count.min(PROPORTIONAL_COPY_COUNT_MAX + copy_count / 32).clamp(1, group_count.into())
 }
 
-/// Returns a manifest that has only variables and schemas, and the stored form of the attributes.
-fn merge_schemas(schemas: impl Iterator<Item = Schema>) -> Result<(Manifest, Vec<u8>)> {
+/// Returns a manifest that has only variables and schemas, the stored form of the attributes, and the schemas' digests.
+async fn merge_schemas(
+    object: &Object,
+    records: &[Arc<FlushRecord>],
+) -> Result<(Manifest, Vec<u8>, IndexSet<PartDigest>)> {
     let (mut manifest, mut variables, mut attributes) = (Manifest::default(), IndexMap::new(), AttributeSet::default());
-    for schema in schemas {
-        let mut indexes = Vec::new();
+    let mut digests = IndexSet::new();
+    let add_schema = |digest: Option<PartDigest>, schema: Schema| {
+        let mut indexes = Vec::with_capacity(schema.variables.len());
         for (name, definition) in schema.variables {
             let entry = variables.entry(name.clone());
             indexes.push(entry.index() as u32);
             entry.or_insert(definition.clone()).check_repetition(&name, &definition, "another rank")?;
         }
-        manifest.schemas.push(indexes);
-        schema.attributes.into_iter().try_for_each(|attribute| attributes.add_attribute(attribute))?;
-    }
+        manifest.schemas.extend(digest.map(|_| indexes));
+        digests.extend(digest);
+        schema.attributes.into_iter().try_for_each(|attribute| attributes.add_attribute(attribute))
+    };
+    visit_schemas(object, records, add_schema).await?;
     for (name, definition) in variables {
         let fill_value = definition.resolve_fill_value(attributes.find_value(&name, FILL_VALUE_ATTRIBUTE));
         let definition = Arc::new(VariableDefinition { fill_value, ..VariableDefinition::clone(&definition) });
         manifest.variables.push(ManifestVariable { name, definition, directory: 0 });
     }
     let attributes = attributes.into_list();
-    Ok((manifest, if attributes.is_empty() { Vec::new() } else { compress_record(&attributes) }))
+    Ok((manifest, if attributes.is_empty() { Vec::new() } else { compress_record(&attributes) }, digests))
 }
 
 /// Returns the stream table, and the record of each of its streams. `streams` has the schema index of each record.
@@ -177,6 +184,7 @@ impl MergedAttempt {
         attempt: AttemptId,
         timing: OwnerTiming,
     ) -> Result<(ManifestHead, Arc<Manifest>)> {
+        Box::pin(free_overwritten_strings(object, &self.manifest, self.pages.clone())).await?;
         let elements = read_variables(object, &self.manifest, self.pages.clone()).await?;
         let root = Bytes::from([&elements[..], &compress_record(&self.manifest)].concat());
         let sizes = self.manifest.variables.iter().map(|variable| variable.definition.compute_size_bytes());

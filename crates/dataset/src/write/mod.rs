@@ -9,19 +9,21 @@
 //! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
 //! | `encoder`, `packer` | compress its logical units, and fill its stored units |
 //! | `overwrites`, `reclamation` | finds and frees the units that later puts have overwritten |
-//! | `string_overwrites` | finds the overwritten blobs of string variables |
+//! | `string_overwrites`, `string_reclamation` | find the overwritten blobs of string variables, in a handle and at the commit |
 //! | `writers` | the stored state of each stream |
 //! | `timer` | when a stream was written, and what it waited for |
 //! | `closes` | the evidence that the writers have finished |
+//! | `processes` | whether a writer on the committing host has died |
 //! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
 //! | `schemas` | the stored definitions and attributes of each stream |
-//! | `array` | puts of incremental variables |
+//! | `array`, `array_puts` | puts of incremental variables, and which elements they had |
 //! | `summary` | the regions of a stream, for its flush record |
 //! | `merge`, `replication` | the commit's merge of all flush records |
 //! | `stream_set`, `grouping`, `directory`, `pages` | the directories of all variables |
 //! | `deferred` | the shards of the directories that exceed the commit's budget |
 
 mod array;
+mod array_puts;
 mod closes;
 mod declarations;
 mod deferred;
@@ -35,6 +37,7 @@ mod output;
 mod overwrites;
 mod packer;
 mod pages;
+mod processes;
 mod publications;
 mod queue;
 mod reclamation;
@@ -42,6 +45,7 @@ mod replication;
 mod schemas;
 mod stream_set;
 mod string_overwrites;
+mod string_reclamation;
 mod summary;
 mod table;
 mod tickets;
@@ -50,6 +54,7 @@ mod units;
 mod writers;
 
 pub(crate) use array::ArrayWriter;
+pub(crate) use array_puts::ArrayPuts;
 pub(crate) use closes::{CloseRequirements, CloseSet, CloseWatcher};
 pub(crate) use declarations::Declarations;
 pub(crate) use deferred::build_index_shard;
@@ -58,6 +63,7 @@ pub use handle_group::HandleGroup;
 pub(crate) use merge::{count_manifest_copies, merge_records, sort_flush_records};
 pub(crate) use output::{AttachOptions, Output, OutputCall};
 pub(crate) use pages::{PageStreams, write_streams};
+pub(crate) use processes::identify_process_namespace;
 pub(crate) use reclamation::find_stored_units;
 pub(crate) use string_overwrites::BlobLog;
 pub(crate) use timer::measure_attempt_age;

@@ -8,17 +8,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Stream};
+use epochstore_client::{Container, Epoch, Error, Object, ReadPosition, Result, Stream, WriteLog};
 use epochstore_protocol::{Compression, Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use super::array_puts::ArrayPuts;
 use super::closes::{PendingClose, get_close_timeout};
 use super::encoder::PieceShape;
 use super::failures::{FailureReport, build_failure_error, is_outage};
 use super::handle_group::HandleGroup;
 use super::overwrites::PieceLog;
 use super::packer::PipelineLoad;
+use super::processes::identify_process_namespace;
 use super::queue::{FailureGuard, WriteQueue, create_queue};
 use super::reclamation::remove_own_units;
 use super::schemas::EncodedSchema;
@@ -29,8 +31,10 @@ use super::timer::StreamTimer;
 use super::units::{PutData, UnitWriter};
 use super::writers::StateWriter;
 use crate::VariableDefinition;
-use crate::format::{FlushRecord, Schema, StoredTiming, StreamFormat, StreamLocation, WriterState};
-use crate::geometry::{Strides, Target};
+use crate::format::{
+    FlushRecord, ProcessRecord, Schema, StoredTiming, StreamFormat, StreamLocation, WriterState, open_attempt_object,
+};
+use crate::geometry::{Pattern, Strides, Target};
 use crate::names::AttemptId;
 
 /// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
@@ -60,10 +64,16 @@ pub(crate) struct Output {
     unclosed_stream_count: Arc<AtomicU64>,
     /// Whether the attempt has a writer count, so that even a close without any earlier call must be recorded.
     pub(super) has_writer_count: bool,
+    /// Whether the process that began the attempt can see whether this one has ended.
+    is_beside_owner: bool,
+    /// That of the last registered stream. It changes only under the lock of `stream`.
+    last_stream_name: parking_lot::Mutex<Option<u64>>,
     /// The count of the blocks that have been entered and not left.
     pub(crate) block_count: AtomicUsize,
     /// It changes only under the lock of `stream`.
     pending_close: parking_lot::Mutex<PendingClose>,
+    /// Those since an attached handle's last flush, or all of the owner's. It changes only under the lock of `stream`.
+    array_puts: parking_lot::Mutex<ArrayPuts>,
     /// The pieces of all streams so far. It changes only under the lock of `stream`.
     pieces: Arc<parking_lot::Mutex<PieceLog>>,
     /// A call holds the lock until all its parts are queued, so that a flush sees all of them or none.
@@ -78,6 +88,8 @@ pub(crate) struct AttachOptions {
     pub(crate) has_writer_count: bool,
     /// See [`BeginOptions::all_ranks_define`](crate::BeginOptions::all_ranks_define).
     pub(crate) all_ranks_define: bool,
+    /// The [`identify_process_namespace`] of the process that began the attempt, if that has a writer count.
+    pub(crate) owner_namespace: Option<u64>,
 }
 
 pub(crate) struct OpenStream {
@@ -97,17 +109,21 @@ pub(crate) struct OutputCall {
 impl Output {
     /// `attach_options` is `None` in the process that began the attempt.
     pub(crate) fn new(
-        object: Object,
-        AttemptId { serial, step }: AttemptId,
+        container: &Container,
+        attempt @ AttemptId { serial, step }: AttemptId,
         attach_options: Option<AttachOptions>,
         group: Arc<HandleGroup>,
     ) -> Arc<Self> {
         let is_owner = attach_options.is_none();
-        let AttachOptions { marker_epoch, has_writer_count, .. } = attach_options.unwrap_or_default();
+        let AttachOptions { marker_epoch, has_writer_count, owner_namespace, .. } = attach_options.unwrap_or_default();
+        let write_log = Arc::<WriteLog>::default();
+        // No reader sees an attempt before its commit, and only a flush orders the puts of different ranks.
+        let container = container.with_fence_token(serial).with_idempotent_writes().with_write_log(write_log.clone());
+        let object = open_attempt_object(&container, attempt);
         let (is_closed, block_count, pending_close, stream) = Default::default();
         let queue = create_queue(step, object.get_container().get_pool());
         let output = Arc::new(Self {
-            states: StateWriter { object: object.clone(), marker_epoch, closing_stream: Arc::default() },
+            states: StateWriter { object: object.clone(), marker_epoch, closing_stream: Arc::default(), write_log },
             object,
             step,
             serial,
@@ -120,8 +136,11 @@ impl Output {
             group,
             unclosed_stream_count: Arc::default(),
             has_writer_count,
+            is_beside_owner: owner_namespace.is_some() && owner_namespace == identify_process_namespace(),
+            last_stream_name: Default::default(),
             block_count,
             pending_close,
+            array_puts: Default::default(),
             pieces: Arc::default(),
             stream,
         });
@@ -140,6 +159,18 @@ impl Output {
     /// Returns the count of the flush records since the last close, which the owner never stores.
     pub(crate) fn count_flushed_streams(&self) -> u64 {
         self.pending_close.lock().get_stream_count()
+    }
+
+    /// Records the `patterns` of a put of the incremental variable `name`, within its call. A writer count makes that needless.
+    pub(crate) fn record_array_put(&self, name: &Arc<str>, patterns: impl IntoIterator<Item = Pattern>) {
+        if !self.has_writer_count {
+            let mut array_puts = self.array_puts.lock();
+            patterns.into_iter().for_each(|pattern| array_puts.add_put(name, pattern));
+        }
+    }
+
+    pub(crate) fn take_array_puts(&self) -> ArrayPuts {
+        std::mem::take(&mut self.array_puts.lock())
     }
 
     pub(super) fn are_streams_closed(&self) -> bool {
@@ -315,7 +346,10 @@ impl Output {
         let (stream, timer) =
             (self.allocate_stream()?, StreamTimer::start(self.object.get_container().clone(), self.serial));
         if !self.is_owner {
-            self.states.store_state(&stream, &WriterState::Open).await?;
+            let previous_stream = self.last_stream_name.lock().replace(stream.get_id().name);
+            let process =
+                self.is_beside_owner.then(|| ProcessRecord { process_id: std::process::id(), previous_stream });
+            self.states.register_stream(&stream, process).await?;
             self.unclosed_stream_count.fetch_add(1, Ordering::SeqCst);
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
@@ -413,14 +447,18 @@ impl Output {
             spill,
         };
         self.pending_close.lock().add_stream(&stream);
+        let array_puts = if self.is_owner { ArrayPuts::default() } else { self.take_array_puts() };
         let close = is_closing.then(|| self.pending_close.lock().take_record().0);
         let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
-        let unclosed_count = self.unclosed_stream_count.clone();
+        let (unclosed_count, step) = (self.unclosed_stream_count.clone(), self.step);
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
             let storage = storage.await.expect("the write of the last unit has succeeded");
             let record = build_record(StreamFormat::Format6(layout_digest, storage.into()));
-            states.store_record(&stream, record, &schema, close).await?;
+            states.verify_writes(step).await?;
+            states.store_record(&stream, record, &schema, array_puts, close).await?;
+            // That may have been the first request after a restore.
+            states.verify_writes(step).await?;
             unclosed_count.fetch_sub(close.map_or(0, |close| close.stream_count), Ordering::SeqCst);
             Ok(())
         })

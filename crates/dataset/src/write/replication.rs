@@ -48,12 +48,23 @@ pub(super) async fn read_variables(
 }
 
 async fn read_variable(checkpoint: &StreamedCheckpoint, variable: u32) -> Result<Vec<u8>> {
+    let whole = Hyperslab::select_all(&checkpoint.index.get_variable(variable).definition.shape);
+    read_hyperslab(checkpoint, variable, &whole).await
+}
+
+/// Returns the elements of the valid, non-empty `hyperslab`.
+pub(super) async fn read_hyperslab(
+    checkpoint: &StreamedCheckpoint,
+    variable: u32,
+    hyperslab: &Hyperslab,
+) -> Result<Vec<u8>> {
     let definition = &checkpoint.index.get_variable(variable).definition;
-    let whole = Decomposition::from_hyperslab(&definition.shape, &Hyperslab::select_all(&definition.shape));
+    let (decomposition, element_bytes) =
+        (Decomposition::from_hyperslab(&definition.shape, hyperslab), definition.get_element_bytes());
     let (mut buffer, targets) =
-        (vec![0; definition.get_byte_count() as usize], whole.list_layouts(definition.get_element_bytes()));
+        (vec![0; hyperslab.get_element_count() as usize * element_bytes], decomposition.list_layouts(element_bytes));
     let destination =
         Destination { buffer: &mut buffer, targets: &targets, fill_pattern: definition.get_fill_pattern() };
-    checkpoint.read_elements(variable, &whole, destination).await?;
+    checkpoint.read_elements(variable, &decomposition, destination).await?;
     Ok(buffer)
 }

@@ -52,12 +52,13 @@ pub(super) fn split_digest(record: &FlushRecord) -> [PartDigest; 2] {
     [halves[0], halves[1]]
 }
 
-/// Returns each distinct list of variables of `records`, in their order. The first also has the attributes of all records.
-/// It reads each distinct part once, with one listing per group.
-pub(super) async fn load_schemas(
+/// Calls `visit` with each distinct part of the schemas of `records`, in their order, and with its digest if it is a list of
+/// variables. It reads each part once, with one listing per group, and decodes one at a time.
+pub(super) async fn visit_schemas(
     object: &Object,
     records: &[Arc<FlushRecord>],
-) -> Result<IndexMap<PartDigest, Schema>> {
+    mut visit: impl FnMut(Option<PartDigest>, Schema) -> Result<()>,
+) -> Result<()> {
     // Each digest is mapped to whether it is that of variables.
     let (mut digests, mut digests_by_placement) = (IndexMap::new(), BTreeMap::<_, Vec<_>>::new());
     for record in records {
@@ -76,7 +77,6 @@ pub(super) async fn load_schemas(
     }
     let loads = Vec::from_iter(digests_by_dkey.into_iter().map(|(dkey, digests)| load_parts(object, dkey, digests)));
     let mut parts = HashMap::from_iter(try_join_all(loads).await?.into_iter().flatten());
-    let mut schemas = IndexMap::<_, Schema>::new();
     for (digest, has_variables) in digests {
         let Some(bytes) = parts.remove(&digest) else {
             return Err(Error::ConditionFailed("a rollback, a deletion or a newer job ended the attempt".into()));
@@ -84,13 +84,9 @@ pub(super) async fn load_schemas(
         if compute_part_digest(&bytes) != digest {
             return Err(Error::Corrupt(format!("a stream's schema does not match its digest {digest:02x?}")));
         }
-        let part: Schema = decompress_record(&bytes)?;
-        match schemas.first_mut().filter(|_| !has_variables) {
-            Some((_, first)) => first.attributes.extend(part.attributes),
-            None => drop(schemas.insert(digest, part)),
-        }
+        visit(has_variables.then_some(digest), decompress_record(&bytes)?)?;
     }
-    Ok(schemas)
+    Ok(())
 }
 
 async fn load_parts(

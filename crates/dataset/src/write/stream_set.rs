@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
+use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader, run_blocking_call};
 use epochstore_protocol::{Threshold, define_threshold};
 use foldhash::{HashMap, HashSet};
 use futures::future::{BoxFuture, Shared};
@@ -286,8 +286,8 @@ impl StreamSet {
             let build = move || set.build_class_directory(&class, &list);
             // A task starts the thread, which thereby inherits the runtime's signal mask instead of the caller's.
             builds.push(async move {
-                let result = tokio::spawn(async move { tokio::task::spawn_blocking(build).await }).await.flatten();
-                result.map_err(|error| Error::Io(format!("building a directory failed: {error}")))?
+                let result = tokio::spawn(run_blocking_call(build)).await;
+                result.map_err(|error| Error::Io(format!("building a directory failed: {error}")))??
             });
         }
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(THREAD_COUNT_MAX);

@@ -62,7 +62,7 @@ fn count_milliseconds(duration: Duration) -> u32 {
     duration.as_millis().try_into().unwrap_or(u32::MAX)
 }
 
-fn identify_process() -> WriterProcess {
+pub(super) fn identify_process() -> WriterProcess {
     let mut buffer = [0u8; HOST_BYTES_MAX + 1];
     // SAFETY: the length is that of the buffer. A failure leaves the name empty.
     unsafe { libc::gethostname(buffer.as_mut_ptr().cast(), buffer.len()) };

@@ -3,17 +3,22 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Stream};
+use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Stream, WriteLog};
 use futures::future::try_join_all;
 
+use super::array_puts::ArrayPuts;
 use super::schemas::EncodedSchema;
-use crate::format::{CloseRecord, FlushRecord, INDEX_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object};
+use crate::format::{
+    CloseRecord, FlushRecord, INDEX_DKEY_PREFIX, ProcessRecord, WRITER_DKEY_PREFIX, WriterState, open_index_object,
+};
 use crate::record::{encode_record, read_records, read_selected_records};
 
 /// The akey of [`WriterState::Accepting`].
 const ACCEPTING_AKEY: &[u8] = b"accepting";
 /// The akey of a [`WriterState::Closed`] or a [`WriterState::Failed`] is this, followed by the name of a stream.
-const CLOSE_AKEY_PREFIX: &[u8] = b"close/";
+pub(super) const CLOSE_AKEY_PREFIX: &[u8] = b"close/";
+/// The same for a [`WriterState::Process`].
+pub(super) const PROCESS_AKEY_PREFIX: &[u8] = b"process/";
 
 pub(crate) struct WriterTable {
     pub(super) object: Object,
@@ -29,24 +34,49 @@ pub(super) struct StateWriter {
     pub(super) marker_epoch: Option<Epoch>,
     /// The stream of the handle's permanent close, once that may have been stored.
     pub(super) closing_stream: Arc<OnceLock<Stream>>,
+    /// It has all writes through the container of `object`.
+    pub(super) write_log: Arc<WriteLog>,
 }
 
 impl StateWriter {
+    /// Stores [`WriterState::Open`], and atomically `process`.
+    pub(super) async fn register_stream(&self, stream: &Stream, process: Option<ProcessRecord>) -> Result<()> {
+        let mut batch = self.object.get_container().begin_batch();
+        if let Some(state) = process.map(WriterState::Process) {
+            let (dkey, akey) = build_state_key(stream, &state);
+            batch.put_value(&self.object, &dkey, &akey, encode_record(&state))?;
+        }
+        self.commit_state(batch, stream, &WriterState::Open).await
+    }
+
+    /// Fails if a restore has lost an acknowledged write of the handle. A flush record must not vouch for those.
+    pub(super) async fn verify_writes(&self, step: i64) -> Result<()> {
+        if Box::pin(self.write_log.are_writes_intact(self.object.get_container().get_pool())).await? {
+            return Ok(());
+        }
+        Err(Error::ConditionFailed(format!(
+            "step {step} cannot commit: the pool has started from disks that lack puts of this process, as after a \
+             restore; write the step again"
+        )))
+    }
+
     /// Sets the state of `stream`. It fails once the commit has reached the stream's group.
     pub(super) async fn store_state(&self, stream: &Stream, state: &WriterState) -> Result<()> {
         self.commit_state(self.object.get_container().begin_batch(), stream, state).await
     }
 
-    /// Like [`Self::store_state`], for the `record` that ends a flush. It adds `schema` and `close` atomically.
+    /// Like [`Self::store_state`], for the `record` that ends a flush. It adds the other arguments atomically.
     pub(super) async fn store_record(
         &self,
         stream: &Stream,
         record: FlushRecord,
         schema: &EncodedSchema,
+        array_puts: ArrayPuts,
         close: Option<CloseRecord>,
     ) -> Result<()> {
         let (object, mut batch) = (&self.object, self.object.get_container().begin_batch());
         schema.add_puts(&mut batch, object, stream)?;
+        array_puts.add_to_batch(&mut batch, object, stream)?;
         close.iter().for_each(|close| self.record_closing_stream(stream, close));
         let close = close.map(|close| CloseRecord { cold_start_branch: self.get_cold_start_branch(), ..close });
         if let Some(state) = close.map(WriterState::Closed) {
@@ -128,7 +158,11 @@ impl StateWriter {
 }
 
 fn build_state_key(stream: &Stream, state: &WriterState) -> (Bytes, Vec<u8>) {
-    let prefix = if let WriterState::Closed(_) | WriterState::Failed(_) = state { CLOSE_AKEY_PREFIX } else { b"" };
+    let prefix = match state {
+        WriterState::Closed(_) | WriterState::Failed(_) => CLOSE_AKEY_PREFIX,
+        WriterState::Process(_) => PROCESS_AKEY_PREFIX,
+        _ => b"",
+    };
     (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), [prefix, &stream.get_id().name.to_be_bytes()].concat())
 }
 
@@ -144,9 +178,18 @@ impl WriterTable {
 
     /// Reads the closes and the reported failures whose akeys satisfy `is_selected`, without the flush records.
     pub(super) async fn load_closes(&self, is_selected: impl Fn(&Bytes) -> bool) -> Result<Vec<(Bytes, WriterState)>> {
+        self.load_selected_states(CLOSE_AKEY_PREFIX, is_selected).await
+    }
+
+    /// Reads the states whose akeys start with `prefix` and satisfy `is_selected`.
+    pub(super) async fn load_selected_states(
+        &self,
+        prefix: &[u8],
+        is_selected: impl Fn(&Bytes) -> bool,
+    ) -> Result<Vec<(Bytes, WriterState)>> {
         let (object, position, mut loads) = (&self.object, ReadPosition::Latest, Vec::new());
         for dkey in &self.dkeys {
-            loads.push(read_selected_records(object, dkey, CLOSE_AKEY_PREFIX, &position, &is_selected));
+            loads.push(read_selected_records(object, dkey, prefix, &position, &is_selected));
         }
         Ok(try_join_all(loads).await?.into_iter().flatten().map(|(akey, state)| (akey, state.value)).collect())
     }

@@ -223,6 +223,7 @@ impl Leader {
                 context.send_reply(token, Ok(GroupReply::RetainedBytes(retained_bytes)));
                 Ok(())
             }
+            GroupRequest::VerifyCommitEpoch(epoch) => self.verify_commit_epoch(token, epoch, context),
             GroupRequest::FindUnreadable(_) => {
                 Err(Error::InvalidArgument("FindUnreadable needs the server's records of damage".into()))
             }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, GroupId, GroupRequest, ReadEpoch};
+use epochstore_protocol::{Epoch, Error, GroupId, GroupReply, GroupRequest, ReadEpoch};
 
 use super::{Leader, TRANSACTION_WAIT_TIMEOUT, send_transaction};
 use crate::context::Context;
@@ -122,6 +122,15 @@ impl Leader {
             }
         }
         None
+    }
+
+    /// A commit's epoch names its coordinator, which has logged it. So no other group's answer matters.
+    pub(super) fn verify_commit_epoch(&self, token: u64, epoch: Epoch, context: &mut Context) -> Result<(), Error> {
+        if let Some(gap) = self.replica.state.find_restart_gap(epoch) {
+            return Err(Error::EpochReclaimed { epoch, horizon: gap.end });
+        }
+        context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));
+        Ok(())
     }
 
     pub(super) fn handle_gap_inquiry(&self, source: GroupId, gap: Range<Epoch>, context: &mut Context) {

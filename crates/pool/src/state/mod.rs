@@ -447,7 +447,9 @@ impl PoolState {
             &PoolRequest::PromotePinnedCandidate { container, id, epoch, .. } => {
                 return self.promote_pinned_candidate(sender, container, id, epoch).map(PoolReply::Snapshot);
             }
-            &PoolRequest::RaiseRetentionFence(container, epoch) => self.raise_retention_fence(container, epoch)?,
+            &PoolRequest::RaiseRetentionFence(container, epoch) => {
+                self.raise_retention_fence(now, sender, container, epoch)?
+            }
             &PoolRequest::PromoteCandidate { container, id, epoch, .. } => {
                 return self.promote_candidate(sender, container, id, epoch).map(PoolReply::Snapshot);
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     CheckpointChange, CheckpointId, ContainerId, Epoch, Error, LeaseKey, LeasePurpose, LeasedEpochs, Result, RunMarker,
-    Snapshot, SnapshotKind,
+    Snapshot, SnapshotKind, compute_epoch_limit,
 };
 
 use super::PoolState;
@@ -120,7 +120,19 @@ impl PoolState {
         self.plan_checkpoint_change(container, id, CheckpointChange::Pin).is_ok()
     }
 
-    pub(super) fn raise_retention_fence(&mut self, container: ContainerId, epoch: Epoch) -> Result<()> {
+    /// A read-only credential can name only an epoch that a group may have issued, so it cannot end retention.
+    pub(super) fn raise_retention_fence(
+        &mut self,
+        now: Duration,
+        caller: Caller,
+        container: ContainerId,
+        epoch: Epoch,
+    ) -> Result<()> {
+        if caller.is_read_only && epoch > compute_epoch_limit(now) {
+            return Err(Error::PermissionDenied(format!(
+                "a read-only credential cannot raise the retention fence to the future epoch {epoch}"
+            )));
+        }
         self.get_versioned_catalog().get_record(container)?;
         let fence = self.retention_fences.entry(container).or_default();
         *fence = epoch.max(*fence);

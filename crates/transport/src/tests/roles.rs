@@ -66,7 +66,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (ReadWrite, PoolRequest::PromoteCandidate { token, container, id, epoch }),
         (ReadWrite, PoolRequest::PromotePinnedCandidate { token, container, id, epoch }),
         (ReadWrite, PoolRequest::RecordCandidate { token, container, id, epoch }),
-        (ReadWrite, PoolRequest::RaiseRetentionFence(container, epoch)),
+        (ReadOnly, PoolRequest::RaiseRetentionFence(container, epoch)),
         (ReadOnly, hold(short, LeasePurpose::Open(id))),
         (ReadWrite, hold(long, LeasePurpose::Transfer)),
         (Administrator, PoolRequest::Format { servers: vec![], group_count: 1 }),

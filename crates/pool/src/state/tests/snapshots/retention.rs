@@ -56,6 +56,18 @@ fn stored_retention_fence_skips_earlier_deletions() {
 }
 
 #[test]
+fn reader_cannot_raise_the_retention_fence_into_the_future() {
+    let mut state = create_run(2);
+    let result = execute_as(&mut state, READER, PoolRequest::RaiseRetentionFence(CONTAINER, Epoch::MAX));
+    assert!(matches!(result, Err(Error::PermissionDenied(_))), "{result:?}");
+    execute_as(&mut state, READER, PoolRequest::RaiseRetentionFence(CONTAINER, Epoch(20))).unwrap();
+    for (decision_epoch, expected_steps) in [(Epoch(19), vec![1, 2]), (Epoch(20), vec![2])] {
+        change_checkpoint(&mut state, 1, CheckpointChange::ApplyRetention { keep_count: 1, decision_epoch });
+        assert_eq!(list_steps(&state, RunMarker::Checkpoint), expected_steps);
+    }
+}
+
+#[test]
 fn range_keeps_its_checkpoints_readable_until_its_release_or_expiry() {
     for is_released in [false, true] {
         let (mut state, keys) = (create_run(6), LeaseKey::draw_range_keys().unwrap());

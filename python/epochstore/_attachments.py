@@ -1,0 +1,56 @@
+"""The checkpoints that this process has used through pickled copies. They give a job without a position its position."""
+
+from __future__ import annotations
+
+import dataclasses
+
+from epochstore import _native
+
+# The id, step and epoch of a checkpoint.
+Identity = tuple[int, int, int]
+
+
+@dataclasses.dataclass
+class Attachment:
+    """The last time that a copy of a checkpoint was attached."""
+
+    handle: bytes
+    # The last attempt of the checkpoint's run that this process has begun since.
+    attempt_id: int | None = None
+    # Whether such an attempt has committed.
+    is_continued: bool = False
+
+
+# `None` for a checkpoint that this process has opened first.
+_attachments: dict[Identity, Attachment | None] = {}
+
+
+def record_open(identity: Identity) -> None:
+    """Make later copies of a checkpoint leave the position as it is."""
+    _attachments.setdefault(identity, None)
+
+
+def record_attachment(identity: Identity, handle: bytes) -> None:
+    """Record the first use of a copy."""
+    attachment = Attachment(handle)
+    if _attachments.setdefault(identity, attachment) is not None:
+        _attachments[identity] = attachment
+
+
+def record_commit(attempt_id: int) -> None:
+    """Let later attachments replace those from before the attempt."""
+    for attachment in _list_attachments():
+        if attachment.attempt_id == attempt_id:
+            attachment.is_continued = True
+
+
+def apply_attachments(run: _native.Container) -> list[Attachment]:
+    """Give a job without a position that of the attachments of its run, and return those."""
+    if not (attachments := _list_attachments()):
+        return []
+    indexes = run.record_attached_readers([(attachment.handle, attachment.is_continued) for attachment in attachments])
+    return [attachments[index] for index in indexes]
+
+
+def _list_attachments() -> list[Attachment]:
+    return [attachment for attachment in list(_attachments.values()) if attachment is not None]
