@@ -6,6 +6,7 @@ use epochstore_index::GroupIndex;
 use epochstore_protocol::{RecoveredReplica, ReplicaKey, ReplicaSummary, Result, Rope, ServerInstance};
 
 use crate::api::HostOptions;
+use crate::entry::{Entry, decode_prefix, split_record};
 use crate::replica::Replica;
 
 /// The state that a stored replica's image and records yield, or the reason why they yield none.
@@ -13,6 +14,7 @@ pub struct DecodedReplica {
     /// The key under which it is stored.
     pub key: ReplicaKey,
     pub(crate) result: Result<Replica>,
+    has_served: bool,
 }
 
 impl DecodedReplica {
@@ -20,7 +22,11 @@ impl DecodedReplica {
     pub fn new(recovered: &RecoveredReplica) -> Self {
         // The state that a log yields does not depend on who replays it.
         let instance = ServerInstance { server: Default::default(), incarnation: Default::default() };
-        Self { key: recovered.key, result: Replica::recover(recovered, &HostOptions::new(instance, 0, 1)) }
+        Self {
+            key: recovered.key,
+            has_served: has_served(recovered),
+            result: Replica::recover(recovered, &HostOptions::new(instance, 0, 1)),
+        }
     }
 
     /// Returns the servers that have a replica under the same configuration, or none if this one is invalid.
@@ -45,11 +51,19 @@ impl DecodedReplica {
         let Replica { configuration, state, .. } = self.result.as_ref().ok()?;
         Some(ReplicaSummary {
             group: self.key.group,
+            has_served: self.has_served,
             configuration: configuration.clone(),
             log_position: state.position.0,
             last_container: state.index.list_containers().into_iter().max().unwrap_or_default(),
         })
     }
+}
+
+/// Returns whether a record follows the image and the last link. Only a leader whose configuration is recorded sends one.
+fn has_served(recovered: &RecoveredReplica) -> bool {
+    let decode_first_entry = |record| decode_prefix::<Entry>(split_record(record).ok()?.1).ok().map(|(entry, _)| entry);
+    let mut entries = recovered.records.iter().rev().filter_map(|record| decode_first_entry(record));
+    entries.find(|entry| !matches!(entry, Entry::Backfill(_))).is_some_and(|entry| !matches!(entry, Entry::Link(_)))
 }
 
 /// Returns the index of the most advanced among `copies` of one replica, which an interrupted move between a server's

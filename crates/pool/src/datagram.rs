@@ -24,6 +24,7 @@ use crate::access_lease::{self, LeaseGrant};
 use crate::detector::{self, Report};
 use crate::format::has_pool_state;
 use crate::node::Node;
+use crate::raft::note_unlisted_server;
 use crate::repeated_message::Piece;
 use crate::speed::{self, SpeedMessage};
 use crate::view::{LeaderHint, Update, Versions};
@@ -271,6 +272,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         node.detector.record_leader_hint();
         node.view.offer_leader(leader);
     }
+    let is_update_accepted = incarnation.is_some() || !note_unlisted_server(node, &sender, versions);
     let send_acknowledgment = |address, nonce, origin| {
         let grant = access_lease::create_grant(node);
         node.socket.send_bytes(&seal_body(node, Body::Acknowledgment { nonce, origin, grant }), address);
@@ -300,7 +302,8 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::Relay { nonce, target } => {
             send_datagram(node, &target, Body::Ping { nonce, target: target.clone(), origin: Some(source) });
         }
-        Body::Announcement(update) => node.view.offer_update(update, &sender),
+        Body::Announcement(update) if is_update_accepted => node.view.offer_update(update, &sender),
+        Body::Announcement(_) => {}
         Body::Report(report) => detector::receive_report(node, report),
         Body::Heartbeat(server) => detector::receive_heartbeat(node, server),
         Body::Outage(message) => detector::handle_outage_message(node, &sender, message),
@@ -312,7 +315,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         }
         Body::ClockReply { nonce, reading } => node.timekeeper.record_reading(&sender, nonce, reading),
     }
-    if versions.has_newer_part(node.view.get_versions()) {
+    if is_update_accepted && versions.has_newer_part(node.view.get_versions()) {
         node.newer_peer.send_replace((sender, versions));
     }
 }

@@ -30,6 +30,7 @@ mod relay;
 mod repeated_message;
 mod speed;
 mod state;
+mod stored_position;
 mod timekeeping;
 mod upgrade;
 mod view;

@@ -1,23 +1,24 @@
 //! The requests inside `Request::PoolPeer`. A reply is the postcard encoding of the type that its request names.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, Incarnation, MapVersion, PoolRequest, Request, Response, Result, ServerId, ServerInstance, UpdateAttempt,
-    decode, encode,
+    Error, GroupConfiguration, GroupId, Incarnation, MapVersion, PoolRequest, Request, Response, Result, ServerId,
+    ServerInstance, UpdateAttempt, decode, encode,
 };
 use epochstore_transport::{Connector, Payload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Sender;
 use crate::detector::PaddedPing;
 use crate::leader::HorizonLimits;
 use crate::raft::{LogId, RecoveryPlan, VoterId, VoterRequest};
 use crate::relay::MergeableRequest;
 use crate::speed::LoadRequest;
 use crate::view::{BranchedVersions, MapStamp, Update, Versions};
+use crate::{DirectoryHistory, Sender};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
@@ -89,6 +90,17 @@ pub(crate) struct Registration {
     /// The latest map that the server has.
     pub known_map: Option<(MapVersion, MapStamp)>,
     pub known_versions: BranchedVersions,
+    pub evidence: ReplicaEvidence,
+}
+
+/// What a server's stored index replicas show about the pool service's log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaEvidence {
+    /// See [`find_leftover_incarnation`](crate::stored_position::find_leftover_incarnation).
+    pub leftover_incarnation: Option<Incarnation>,
+    /// Those under which a group has logged records, which it does only once they are recorded.
+    pub recorded_configurations: Vec<(GroupId, GroupConfiguration)>,
+    pub directory_histories: BTreeSet<DirectoryHistory>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

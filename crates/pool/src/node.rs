@@ -1,5 +1,6 @@
 //! The state that the control thread's tasks share, and the dispatch of peers' requests.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::raft::{Voter, VoterSlot, describe_server, describe_stored_state};
 use crate::relay::{self, Relay};
 use crate::repeated_message::MessageReceiver;
 use crate::speed::{self, SpeedMonitor};
+use crate::stored_position::StoredPosition;
 use crate::timekeeping::{self, Timekeeper};
 use crate::view::{Origin, Publication, Versions, View};
 use crate::{PoolNodeOptions, dissemination, format, registration};
@@ -48,6 +50,9 @@ pub(crate) struct Node {
     pub speed: SpeedMonitor,
     /// Returns the memory of this server's indexes, once it has a data plane.
     pub get_index_bytes: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
+    pub stored_position: StoredPosition,
+    /// The unregistered servers with newer versions that this unregistered server's map lacks. See `raft::survey`.
+    pub unlisted_servers: Mutex<BTreeSet<String>>,
     /// The index replicas that this process has recovered.
     pub stored_replicas: OnceLock<Vec<ReplicaSummary>>,
     /// Returns the configurations that this server's groups know to be recorded, once it has a data plane. It may block.
@@ -73,6 +78,8 @@ impl Node {
     ) -> Self {
         Self {
             process_token: rand::random(),
+            stored_position: StoredPosition::new(&publication, &options.advertised_address),
+            unlisted_servers: Mutex::default(),
             view: Arc::new(View::new(publication)),
             connector: Connector::new(options.credential.clone()),
             call_connector: Mutex::default(),

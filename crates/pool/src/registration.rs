@@ -13,10 +13,11 @@ use crate::PoolNodeOptions;
 use crate::directory::NodeDirectory;
 use crate::files::{encode_file, read_records};
 use crate::leader_call::call_leader;
-use crate::message::{LeaderRequest, PeerRequest, Registration, call_peer};
+use crate::message::{LeaderRequest, PeerRequest, Registration, ReplicaEvidence, call_peer};
 use crate::node::Node;
 use crate::raft::follows_recovery;
 use crate::state::StoredCatalog;
+use crate::stored_position::find_leftover_incarnation;
 use crate::timekeeping::start_clock;
 use crate::view::{MapStamp, Origin, Publication, View, ViewState};
 
@@ -141,6 +142,7 @@ async fn register_process(node: &Arc<Node>, process_token: u64) -> Result<Server
             previous: entry.map(|(_, entry)| entry.incarnation).unwrap_or_default(),
             process_token,
             known_map,
+            evidence: collect_evidence(node),
         };
         match call_leader(node, LeaderRequest::Register(registration)).await {
             Ok(Some(instance)) => return Ok(instance),
@@ -154,6 +156,15 @@ async fn register_process(node: &Arc<Node>, process_token: u64) -> Result<Server
                 sleep(RETRY_DELAY).await;
             }
         }
+    }
+}
+
+fn collect_evidence(node: &Node) -> ReplicaEvidence {
+    let replicas = node.stored_replicas.get().into_iter().flatten().filter(|replica| replica.has_served);
+    ReplicaEvidence {
+        leftover_incarnation: find_leftover_incarnation(node),
+        recorded_configurations: replicas.map(|replica| (replica.group, replica.configuration.clone())).collect(),
+        directory_histories: node.options.stored_data.histories.clone(),
     }
 }
 
@@ -175,6 +186,7 @@ async fn verify_recovered_history(node: &Arc<Node>, process_token: u64) -> Resul
             process_token,
             known_map: Some((publication.get_versions().map, publication.stamp)),
             known_versions: publication.get_branched_versions(),
+            evidence: ReplicaEvidence::default(),
         };
         match call_leader::<Option<ServerInstance>>(node, LeaderRequest::Register(registration)).await {
             Ok(_) => verified_term = term,

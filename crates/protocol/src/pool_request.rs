@@ -103,6 +103,8 @@ pub struct ReplicaSummary {
     pub group: GroupId,
     /// The replica's newest configuration.
     pub configuration: GroupConfiguration,
+    /// Whether it has a record of that configuration, which proves that the pool service has recorded it.
+    pub has_served: bool,
     /// The count of its records.
     pub log_position: u64,
     /// The highest container id in its index.

@@ -79,7 +79,7 @@ impl Leader {
     }
 
     /// Returns the pool time, once the stored expiry times refer to it.
-    async fn get_rebased_time(&self) -> Result<Duration> {
+    pub(super) async fn get_rebased_time(&self) -> Result<Duration> {
         let mut base = self.clock_base.lock().await;
         let now = ClockBase { pool_time: self.clock.get_time(), monotonic: get_monotonic_time() };
         if !base.is_some_and(|base| base.is_continued_by(now)) {

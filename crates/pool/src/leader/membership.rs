@@ -37,7 +37,7 @@ pub(crate) type QueuedChange = (MembershipChange, oneshot::Sender<Result<()>>);
 
 impl Leader {
     pub(super) async fn register_server(&self, registration: Registration) -> Result<Option<ServerInstance>> {
-        let Registration { address, previous, process_token, known_map, known_versions } = registration;
+        let Registration { address, previous, process_token, known_map, known_versions, evidence } = registration;
         self.wait_for_all_voters().await?;
         let map = self.read_latest_map().await?;
         let issued = self.machine.get_publication();
@@ -55,8 +55,17 @@ impl Leader {
         let (server, entry) = map.find_server(&address).ok_or_else(|| {
             Error::NotFound(format!("address {address} in the pool map; extend the pool with this server"))
         })?;
+        if let Some(incarnation) = evidence.leftover_incarnation.filter(|&it| it > entry.incarnation) {
+            return Err(Error::Corrupt(format!(
+                "server {address} has index replicas of its incarnation {incarnation} beside files of an earlier one, and the \
+                 pool service has issued only {}; a backup was copied into directories that were not empty: empty them, and \
+                 restore this server again or let it be rebuilt",
+                entry.incarnation
+            )));
+        }
         let find_registration = || self.machine.read_state(|state| state.find_registration(&address, process_token));
         if entry.incarnation == previous && find_registration().is_none() {
+            self.restore_failovers(&evidence).await?;
             let previous = ServerInstance { server, incarnation: previous };
             self.change_membership(MembershipChange::Register { previous, process_token }).await?;
         }

@@ -6,6 +6,7 @@ mod exclusion;
 mod extension;
 mod horizons;
 mod lifetimes;
+mod lost_failovers;
 mod maintenance_window;
 mod membership;
 mod poll_sets;

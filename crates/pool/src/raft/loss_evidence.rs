@@ -11,6 +11,7 @@ use epochstore_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::state_machine::replay_log;
+use super::survey::get_trusted_replicas;
 use crate::node::Node;
 use crate::state::is_retained;
 
@@ -92,7 +93,7 @@ pub(crate) async fn describe_stored_state(node: &Arc<Node>) -> Result<StoredStat
                 .cloned(),
         ),
     });
-    Ok(StoredState { replicas: node.stored_replicas.get().cloned().unwrap_or_default(), recorded_configurations, log })
+    Ok(StoredState { replicas: get_trusted_replicas(node).to_vec(), recorded_configurations, log })
 }
 
 impl LogSummary {
@@ -262,7 +263,13 @@ mod tests {
     fn the_single_log_of_a_server_that_a_restore_missed_is_not_chosen() {
         let [restored, missed] = [(1, 50), (2, 90)].map(|(attempt, log_position)| {
             let configuration = make_configuration(attempt, 0..4);
-            ReplicaSummary { group: GroupId(0), configuration, log_position, last_container: ContainerId(1) }
+            ReplicaSummary {
+                group: GroupId(0),
+                configuration,
+                has_served: true,
+                log_position,
+                last_container: ContainerId(1),
+            }
         });
         let replicas = [0, 1, 2, 3].map(|index| (ServerId(index), if index == 0 { &missed } else { &restored }));
         for recorded in [&restored, &missed] {
@@ -286,8 +293,13 @@ mod tests {
                 (make_configuration(1, 0..4), old_holders, 90),
                 (make_configuration(2, new_holders.clone()), new_holders, 50),
             ] {
-                let replica =
-                    ReplicaSummary { group: GroupId(0), configuration, log_position, last_container: ContainerId(1) };
+                let replica = ReplicaSummary {
+                    group: GroupId(0),
+                    configuration,
+                    has_served: true,
+                    log_position,
+                    last_container: ContainerId(1),
+                };
                 holders.for_each(|index| replicas.entry(ServerId(index)).or_default().push(replica.clone()));
             }
             let log = LogSummary {

@@ -39,7 +39,7 @@ pub(crate) use loss_evidence::describe_stored_state;
 pub(crate) use network::{PeerHealth, VoterRequest};
 pub(crate) use quorum_loss::{RecoveryPlan, follows_recovery, recover_service};
 pub(crate) use state_machine::StateMachine;
-pub(crate) use survey::{Survey, describe_server};
+pub(crate) use survey::{Survey, describe_server, has_diverged_directory, note_unlisted_server};
 pub(crate) use voter::{Voter, VoterSlot};
 
 use crate::state::{BranchId, CatalogDelta, Reconstruction, ServerChange, StoredCatalog};

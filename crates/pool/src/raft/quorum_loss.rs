@@ -113,14 +113,16 @@ pub(crate) async fn recover_service(
         && surveys.iter().all(|(_, survey)| {
             !has_newer_map(survey, last_log_id)
                 && survey.origin.catalog_entry <= Some(last_log_id)
+                && (survey.known.versions.catalog <= log.catalog_version || survey.has_diverged_directory(&committed))
                 && survey.replica_bounds.find_missing_change(log.map_version, log.last_container).is_none()
         });
     // Voters that have started since the survey commit further maps.
     let surveyed_entry = surveys.iter().filter_map(|(_, survey)| survey.origin.map_entry).max();
     let map_entry = committed.origin.map_entry.min(surveyed_entry);
     // The log's group configurations then have too few replicas, so they must be reconstructed.
-    let is_restore_incomplete = has_outdated_copies(&status.membership, map_entry, find_status)
-        && !surveys.iter().any(|(_, survey)| survey.is_registered);
+    let is_restore_incomplete =
+        has_outdated_copies(&status.membership, (map_entry, &newest_map), find_status, surveys.iter().map(|it| &it.1))
+            && !surveys.iter().any(|(_, survey)| survey.is_registered);
     if is_restore_incomplete && is_log_complete && !is_loss_accepted {
         return Err(refuse_recovery(format!(
             "most voters have copies of disks that are older than the log on {}; repeat the restore on all servers, or \

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use epochstore_protocol::Result;
+use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -22,8 +22,9 @@ use super::divergence::HistoryComparisons;
 use super::quorum_loss::is_superseded;
 use super::state_machine::replay_log;
 use super::status_poll::StatusPoller;
-use super::survey::SurveyResults;
+use super::survey::{Survey, SurveyResults, find_unlisted_server};
 use super::{LogId, Membership, Vote, Voter, VoterId, is_quorum};
+use crate::datagram::{Body, send_to_all};
 use crate::node::Node;
 use crate::view::{BranchedVersions, Publication};
 
@@ -116,15 +117,21 @@ fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publica
 }
 
 /// Returns whether most voters wait to start from logs that lack the committed `map_entry`. A quorum had that entry, so
-/// they have old disks.
+/// they have old disks. Beside two such voters, silent ones count too if more servers have old disks than failures explain.
 pub(super) fn has_outdated_copies<'a>(
     membership: &Membership,
-    map_entry: Option<LogId>,
+    (map_entry, map): (Option<LogId>, &PoolMap),
     find_status: impl Fn(VoterId) -> Option<&'a VoterStatus>,
+    surveys: impl Iterator<Item = &'a Survey>,
 ) -> bool {
-    let is_outdated =
-        |status: &VoterStatus| !status.is_registered && !status.is_running && status.last_log_id < map_entry;
-    is_quorum(membership, |id| find_status(id).is_some_and(is_outdated))
+    let is_outdated = |id| {
+        find_status(id)
+            .is_some_and(|status| !status.is_registered && !status.is_running && status.last_log_id < map_entry)
+    };
+    is_quorum(membership, is_outdated)
+        || membership.voter_ids().filter(|&id| is_outdated(id)).count() >= PARITY_COUNT_MIN
+            && is_quorum(membership, |id| is_outdated(id) || find_status(id).is_none())
+            && surveys.filter(|survey| survey.lacks_registration(map)).count() > PARITY_COUNT_MIN
 }
 
 pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Comparison> {
@@ -148,6 +155,8 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
     };
     loop {
         let known_before_poll = node.view.get_state().publication.clone();
+        // Voters whose map lacks this server learn of it only from its datagrams.
+        send_to_all(node, membership.nodes().map(|(_, host)| host.address.as_str()), Body::LeaderQuery);
         let mut answers = poller.poll_voters(node, voter, &membership, failed_leader).await;
         let has_majority = assess_coverage(voter.id, &membership, &answers) != Coverage::Insufficient;
         histories.remove_diverged_answers(node, &membership, &mut answers).await?;
@@ -176,9 +185,10 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
             membership = newest_membership.clone();
             continue;
         }
+        let unlisted_server = if is_verified { None } else { find_unlisted_server(node, longest.last_log_id).await };
         // Any server's map and catalog prove that the entries which created them were committed. A running quorum
         // commits further ones during the poll.
-        let Publication { stamp, origin, .. } =
+        let Publication { stamp, origin, map: known_map, catalog: known_catalog } =
             if is_verified { known_before_poll } else { node.view.get_state().publication.clone() };
         let has_committed_entry = longest.last_log_id >= origin.get_last_entry()
             && longest
@@ -195,20 +205,31 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
             .as_ref()
             .filter(|_| is_first)
             .and_then(|newest| surveys.find_missing_change(&node.view.get_state().publication, newest));
+        // A change of leases or horizons has no entry in `origin`, but a server that has it would be refused too.
+        let lacks_catalog = !is_verified
+            && is_first
+            && logged.map.is_some()
+            && logged.get_versions().catalog < known_catalog.get_catalog().version;
+        let find_status = |id| answers.get(&id)?.as_ref();
         let cause = match coverage {
             _ if !has_majority => "most voters do not answer or have no state".to_owned(),
             _ if is_superseded(node, voter) => "`pool recover` has replaced this voter".to_owned(),
             Coverage::Insufficient => "too few voters confirm that they have this voter's history; start the other \
                 servers, and erase those that a restoration or an accepted loss has left out"
                 .to_owned(),
-            _ if !has_committed_entry || missing_change.is_some() => {
+            _ if !has_committed_entry || lacks_catalog || missing_change.is_some() => {
                 let change = missing_change.as_deref().unwrap_or("a server's map or catalog");
                 format!("the logs of the voters that answer are older than {change}; {LOSS_ADVICE}")
             }
+            _ if let Some(address) = &unlisted_server => format!(
+                "the logs of the voters that answer are older than the map of server {address}, which theirs lacks; if it was \
+                 added after a restored backup, stop and erase it; otherwise {LOSS_ADVICE}"
+            ),
             // Under the longest log, the restored servers would delete their index replicas as superseded.
             _ if !is_verified
-                && has_outdated_copies(&membership, origin.map_entry, |id| answers.get(&id)?.as_ref())
-                && let Some(addresses) = surveys.find_unrestored_minority(&logged) =>
+                && let Some(map) = &known_map
+                && has_outdated_copies(&membership, (origin.map_entry, map), find_status, surveys.iter_answers())
+                && let Some(addresses) = surveys.find_unrestored_minority(&logged, map) =>
             {
                 format!(
                     "most servers have copies of disks that are older than those of servers {addresses:?}; repeat the \

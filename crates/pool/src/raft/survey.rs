@@ -4,25 +4,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_protocol::{
-    DownCounts, Error, PARITY_COUNT_MIN, PoolMap, Result, ServerEntry, ServerState, VOTER_COUNT,
+    DownCounts, Error, PARITY_COUNT_MIN, PoolMap, ReplicaSummary, Result, ServerEntry, ServerInstance, ServerState,
+    VOTER_COUNT,
 };
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::loss_evidence::ReplicaBounds;
 use super::recovery::{Coverage, VoterStatus};
-use super::{Membership, VoterId};
+use super::{LogId, Membership, VoterId};
 use crate::DirectoryHistory;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
 use crate::state::History;
-use crate::view::{BranchedVersions, Origin, Publication};
+use crate::stored_position::{StoredPosition, find_leftover_incarnation};
+use crate::view::{BranchedVersions, Origin, Publication, Versions};
 
 /// Upper bound of the connections that are open at once.
 pub(super) const SURVEY_COUNT_MAX: usize = 128;
 pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// One more than the three servers that can be marked down in a small pool and the two that can have old disks.
 const ANSWER_COUNT_MIN: usize = 6;
+/// Further ones are noted once these have stopped.
+const UNLISTED_SERVER_COUNT_MAX: usize = 16;
 
 /// What one server knows of the pool service.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +36,7 @@ pub(crate) struct Survey {
     pub(super) known: BranchedVersions,
     pub(super) replica_bounds: ReplicaBounds,
     directory_histories: BTreeSet<DirectoryHistory>,
+    stored_position: StoredPosition,
     pub(super) origin: Origin,
     /// The index of the entry that created the server's map. A map of disk format 4 has no other origin.
     pub(super) committed_index: u64,
@@ -42,12 +48,60 @@ impl Survey {
     /// Returns whether a data directory's map neither precedes nor continues that of `committed`. The server's index
     /// replicas then prove no change of this history, and it exits once it has registered.
     pub(super) fn has_diverged_directory(&self, committed: &Publication) -> bool {
-        let (version, branch) = (committed.get_versions().map, committed.origin.map_branch);
-        !self.directory_histories.iter().all(|directory| match directory.map_version <= version {
-            true => committed.get_history().contains_map(directory.map_version, directory.map_branch),
-            false => History::from_ancestors(&directory.ancestors).contains_map(version, branch),
-        })
+        has_diverged_directory(&self.directory_histories, committed)
     }
+
+    /// Returns whether the server's disks lack a registration of it that `map` has.
+    pub(super) fn lacks_registration(&self, map: &PoolMap) -> bool {
+        let is_older = |stored: ServerInstance| {
+            map.get_server(stored.server).is_some_and(|entry| stored.incarnation < entry.incarnation)
+        };
+        !self.is_registered && self.stored_position.instance.is_some_and(is_older)
+    }
+
+    /// Returns whether `map` explains that the server lacks changes: it is down, and has not run again since its stored map.
+    fn was_absent(&self, map: &PoolMap) -> bool {
+        let entry = self.stored_position.instance.and_then(|stored| map.get_server(stored.server));
+        entry.is_some_and(|entry| !entry.is_reachable()) && !self.lacks_registration(map)
+    }
+}
+
+/// Like [`Survey::has_diverged_directory`].
+pub(crate) fn has_diverged_directory(histories: &BTreeSet<DirectoryHistory>, committed: &Publication) -> bool {
+    let (version, branch) = (committed.get_versions().map, committed.origin.map_branch);
+    !histories.iter().all(|directory| match directory.map_version <= version {
+        true => committed.get_history().contains_map(directory.map_version, directory.map_branch),
+        false => History::from_ancestors(&directory.ancestors).contains_map(version, branch),
+    })
+}
+
+/// Returns whether this server is unregistered, and its map lacks the unregistered server at `address`, which has newer
+/// `versions`. That server may have been added after a restored backup. Its updates would outlast its stop, so they are not
+/// applied, and the voters ask it instead for as long as it runs.
+pub(crate) fn note_unlisted_server(node: &Node, address: &str, versions: Versions) -> bool {
+    let is_unlisted = node.view.get_instance().is_none()
+        && versions.has_newer_part(node.view.get_versions())
+        && node.view.get_map().is_some_and(|map| map.find_server(address).is_none());
+    let mut unlisted_servers = node.unlisted_servers.lock();
+    if is_unlisted && unlisted_servers.len() < UNLISTED_SERVER_COUNT_MAX {
+        unlisted_servers.insert(address.to_owned());
+    }
+    is_unlisted
+}
+
+/// Returns the address of a noted server that runs, and proves an entry after `last_log_id`.
+pub(super) async fn find_unlisted_server(node: &Node, last_log_id: Option<LogId>) -> Option<String> {
+    let addresses = node.unlisted_servers.lock().clone();
+    let check_server = |address: String| async move {
+        let result =
+            call_peer::<Survey>(&node.create_connector(), &address, &PeerRequest::Survey, SURVEY_TIMEOUT).await;
+        let Ok(survey) = result else {
+            node.unlisted_servers.lock().remove(&address);
+            return None;
+        };
+        (survey.origin.get_last_entry() > last_log_id).then_some(address)
+    };
+    join_all(Vec::from_iter(addresses.into_iter().map(check_server))).await.into_iter().flatten().next()
 }
 
 /// Answers `Survey`.
@@ -57,12 +111,18 @@ pub(crate) fn describe_server(node: &Node) -> Survey {
     Survey {
         voter,
         known: state.publication.get_branched_versions(),
-        replica_bounds: ReplicaBounds::from_replicas(node.stored_replicas.get().map_or(&[], Vec::as_slice)),
+        replica_bounds: ReplicaBounds::from_replicas(get_trusted_replicas(node)),
+        stored_position: node.stored_position,
         directory_histories: node.options.stored_data.histories.clone(),
         origin: state.publication.origin,
         committed_index: state.publication.stamp.log_index,
         is_registered: state.instance.is_some(),
     }
+}
+
+/// Returns the stored index replicas, unless some may be left over from a discarded history.
+pub(crate) fn get_trusted_replicas(node: &Node) -> &[ReplicaSummary] {
+    node.stored_replicas.get().filter(|_| find_leftover_incarnation(node).is_none()).map_or(&[], Vec::as_slice)
 }
 
 /// The answers that a restarted voter has collected. Their maps and catalogs are in its view.
@@ -104,17 +164,23 @@ impl SurveyResults {
         })
     }
 
-    /// Returns the addresses of the servers whose index replicas show a change that `restored` lacks, if they are a
-    /// non-empty minority and no server has registered.
-    pub fn find_unrestored_minority(&self, restored: &Publication) -> Option<Vec<&String>> {
+    pub fn iter_answers(&self) -> impl Iterator<Item = &Survey> {
+        self.answers.values()
+    }
+
+    /// Returns the addresses of the servers whose disks have a change that `restored` lacks, if there are any, no server has
+    /// registered, and the old disks outnumber both them and the tolerated failures.
+    pub fn find_unrestored_minority(&self, restored: &Publication, newest_map: &PoolMap) -> Option<Vec<&String>> {
         let (map_version, last_container) =
             (restored.get_versions().map, restored.catalog.get_catalog().last_container);
-        let is_newer =
-            |survey: &Survey| survey.replica_bounds.find_missing_change(map_version, last_container).is_some();
-        let addresses =
-            Vec::from_iter(self.answers.iter().filter(|(_, survey)| is_newer(survey)).map(|(address, _)| address));
-        let is_minority = (1..self.answers.len().div_ceil(2)).contains(&addresses.len());
-        (is_minority && !self.answers.values().any(|survey| survey.is_registered)).then_some(addresses)
+        let (newer, older): (Vec<_>, Vec<_>) = self.answers.iter().partition(|(_, survey)| {
+            survey.stored_position.map_version > map_version
+                || survey.replica_bounds.find_missing_change(map_version, last_container).is_some()
+        });
+        let old_count = older.iter().filter(|(_, survey)| !survey.was_absent(newest_map)).count();
+        let is_minority = !newer.is_empty() && old_count > newer.len().max(PARITY_COUNT_MIN);
+        (is_minority && !self.answers.values().any(|survey| survey.is_registered))
+            .then(|| newer.into_iter().map(|(address, _)| address).collect())
     }
 
     /// Returns how many more of the reachable servers of `map` must answer before it counts as the newest map.

@@ -117,6 +117,13 @@ impl History {
         Some(self.branches.iter().rfind(|branch| branch.id == ACCEPTED_LOSS_BRANCH)?.base_catalog_version)
     }
 
+    /// Returns whether a cold start has followed the map `version`, and no accepted loss, which decides for all groups.
+    pub fn may_lack_swaps(&self, version: MapVersion) -> bool {
+        let mut later = self.branches.iter().filter(|branch| branch.base_map_version >= version);
+        later.clone().any(|branch| branch.id & COLD_START_FLAG != 0)
+            && later.all(|branch| branch.id != ACCEPTED_LOSS_BRANCH)
+    }
+
     fn find_cold_start_branch(&self) -> Option<BranchId> {
         self.find_branch(|branch| branch.id & COLD_START_FLAG != 0)
     }

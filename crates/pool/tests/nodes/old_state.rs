@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{CredentialId, Error, PoolReply, PoolRequest, Result, ServerState};
+use epochstore_protocol::{
+    CredentialId, Epoch, Error, GroupId, PoolReply, PoolRequest, ReplicaSummary, Result, ServerState, get_unix_time,
+};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -119,4 +121,46 @@ async fn stored_catalog_of_another_server_stops_old_voters_and_survives_their_re
     let catalog = cluster.get_node(0).watch_catalog().borrow().clone();
     assert_eq!(catalog.quotas[&container].limit_bytes, 9);
     assert!(catalog.revoked_credentials.contains(&CredentialId(7)));
+}
+
+/// A horizon changes the catalog's version, but not the entry that the catalog proves.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_voters_wait_beside_a_catalog_with_a_later_horizon() {
+    let mut cluster = Cluster::start(6).await;
+    let voters = cluster.list_voters().await;
+    let witness = (0..6).find(|index| !voters.contains(index)).unwrap();
+    let container = cluster.create_container("storm").await.id;
+    store_catalogs(&cluster).await;
+    let old_disks = save_disks(&cluster, &voters);
+    let limit = Epoch::ZERO.compute_successor(GroupId(0), get_unix_time());
+    cluster.execute(witness, PoolRequest::AdvanceHorizon { container, limit, is_urgent: true }).await.unwrap();
+    cluster.kill_servers(voters.clone()).await;
+    restore_disks(&cluster, &old_disks);
+    voters.iter().for_each(|&index| cluster.start_server(index));
+    wait_for_refusal(&cluster, voters[0], "older than a server's map or catalog").await;
+    recover_service(&cluster, voters[0], &[], false).await.unwrap();
+    cluster.wait_for_registrations().await;
+    assert!(matches!(cluster.execute(witness, PoolRequest::ListContainers).await, Ok(PoolReply::Containers(_))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_absent_voters_and_two_old_disks_are_no_incomplete_restore() {
+    let mut cluster = Cluster::start(5).await;
+    store_catalogs(&cluster).await;
+    let old_disks = save_disks(&cluster, &[0, 1]);
+    cluster.kill_servers([3, 4]).await;
+    for index in [3, 4] {
+        cluster.wait_for_state(index, ServerState::Down).await;
+    }
+    let last_container = cluster.create_container("storm").await.id;
+    store_catalogs(&cluster).await;
+    cluster.kill_servers(0..3).await;
+    restore_disks(&cluster, &old_disks);
+    cluster.start_server(2);
+    let (group, configuration) = (GroupId(0), Default::default());
+    let replica = ReplicaSummary { group, configuration, has_served: false, log_position: 1, last_container };
+    cluster.get_node(2).report_stored_replicas(vec![replica]);
+    [0, 1, 3, 4].into_iter().for_each(|index| cluster.start_server(index));
+    cluster.wait_for_registrations().await;
+    assert_eq!(cluster.list_container_names().await, ["storm"]);
 }
