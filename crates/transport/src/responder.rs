@@ -42,6 +42,7 @@ pub(crate) struct ReplyChannel {
     pub(crate) link: Arc<Link>,
     pub(crate) flow_id: u64,
     host_id: u64,
+    creation_time: Instant,
     /// The latest cancelled requests whose reply was not waiting for the link. It may have been sent, or be unfinished.
     cancelled_ids: parking_lot::Mutex<BTreeSet<u64>>,
     backlog_report_time: parking_lot::Mutex<Option<Instant>>,
@@ -88,6 +89,7 @@ impl ReplyChannel {
         Arc::new(Self {
             flow_id: link.add_flow(class, host_id),
             host_id,
+            creation_time: Instant::now(),
             link,
             claims,
             cancelled_ids: <_>::default(),
@@ -362,6 +364,11 @@ impl Responder {
     /// Returns a number that the connections of one peer host share, or zero for a notification.
     pub fn get_host_id(&self) -> u64 {
         self.charge.as_ref().map_or(0, |charge| charge.channel.host_id)
+    }
+
+    /// Returns the time since the connection's handshake, which bounds the time since the request was sent.
+    pub fn get_connection_age(&self) -> Duration {
+        self.charge.as_ref().map_or(Duration::ZERO, |charge| charge.channel.creation_time.elapsed())
     }
 
     /// Returns the time since the request or its announcement arrived.
