@@ -103,7 +103,11 @@ impl Pool {
         while let Some((address, probe)) = probes.next().await {
             let result = match probe {
                 Err(epochstore_protocol::Error::Disconnected { .. }) => probe,
-                _ => connector.send_request(address, &request, Payload::new()).await,
+                _ => {
+                    // The server refuses a late recovery by the age of its connection.
+                    connector.close_connection(address);
+                    connector.send_request(address, &request, Payload::new()).await
+                }
             };
             match result.map_err(Error::from) {
                 Err(error @ Error::Unavailable(_)) => cause = error.to_string(),

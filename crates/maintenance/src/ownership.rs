@@ -166,6 +166,10 @@ impl<'a> OwnerCheck<'a> {
         match total.decide_is_foreign(self.server, last_error.is_none()) {
             Some(false) => Ok(TargetOwner::ThisServer),
             Some(true) => Ok(TargetOwner::OtherServers(total.holders)),
+            // No disk was exchanged at an upgrade, and no other server lacks what this one has.
+            None if target.is_owner_damaged() && last_error.is_none() && total.contested_count == 0 => {
+                Ok(TargetOwner::ThisServer)
+            }
             None => last_error.map_or(Ok(TargetOwner::Unknown), Err),
         }
     }

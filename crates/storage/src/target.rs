@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::damage_file::DamageFile;
-use crate::disk::Disk;
+use crate::disk::{Disk, FileId};
 use crate::format::{DirectoryOwner, Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
 use crate::log::Log;
 use crate::options::{Priority, TargetOptions, Tuning};
@@ -48,6 +48,7 @@ pub struct Target {
     pub(crate) shared: Arc<Shared>,
     directory_id: u64,
     was_consistent: bool,
+    had_owner_file: bool,
     pub(crate) includes_detached_fragments: bool,
     read_budget: Arc<Semaphore>,
     _writer: Arc<WriterHandle>,
@@ -94,6 +95,7 @@ impl Target {
         tuning: Tuning,
     ) -> Result<(Self, Vec<RecoveredReplica>)> {
         let reader = Reader::new(Arc::clone(&disk), tuning.is_io_uring_enabled)?;
+        let had_owner_file = disk.path.join(FileId::Owner.get_name()).exists();
         // `open` may be called inside a tokio task, whose cooperative budget must not suspend recovery.
         let recovered = pollster::block_on(tokio::task::unconstrained(recover_target(&disk, &reader, options)))?;
         let shared = Arc::new(Shared::new(
@@ -118,6 +120,7 @@ impl Target {
             read_budget: Arc::new(Semaphore::new(QUEUED_READ_COUNT_MAX)),
             directory_id,
             was_consistent: recovered.was_consistent,
+            had_owner_file,
             includes_detached_fragments: false,
             shared,
         };
@@ -466,6 +469,11 @@ impl Target {
     /// Returns the server whose data the directory holds, if it names one.
     pub fn get_owner(&self) -> Option<DirectoryOwner> {
         self.shared.owner.lock().clone()
+    }
+
+    /// Returns whether the directory has named an owner, and has lost that name to damage. One of disk format 4 never had it.
+    pub fn is_owner_damaged(&self) -> bool {
+        self.had_owner_file && self.get_owner().is_none()
     }
 
     /// Sets the directory's owner. That becomes durable before any later write.

@@ -24,12 +24,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use epochstore_membership::SuspectTable;
 use epochstore_membership::speed::SpeedPolicy;
+use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{
     CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, Ticket, UpdateAttempt,
     VOTER_COUNT,
 };
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::linearizable_read::LinearizerOption;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
@@ -264,7 +266,9 @@ impl Leader {
     async fn confirm_leadership(&self) -> Result<()> {
         let raft = self.raft.clone();
         let run_round = |()| async move {
-            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(convert_raft_error)
+            // The round can follow an unanswered heartbeat, so it takes up to two round trips.
+            let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(LEADER_TIMEOUT);
+            raft.ensure_linearizable(option).await.map(drop).map_err(convert_raft_error)
         };
         self.confirmation.join_round(|()| (), run_round).await
     }

@@ -100,8 +100,11 @@ impl Leader {
     }
 
     async fn commit_marks(&self, node: &Node, map: Arc<PoolMap>, mut marks: Vec<SlowMark>) -> Result<()> {
-        // Keeps a deposed leader, which may be the late one, from leaving verdicts in its log.
-        self.confirm_leadership().await?;
+        // Keeps a deposed leader, which may be the late one, from leaving verdicts in its log. A verdict on lateness has prompt
+        // witnesses, and must not wait for a further round trip to late voters.
+        if !marks.iter().all(|mark| self.speed_policy.lock().is_held_as_late(&map, mark.server)) {
+            self.confirm_leadership().await?;
+        }
         if has_large_indexes(node) {
             let map = map.clone();
             marks = run_computation(move || defer_shared_roles(&map, marks)).await?;
