@@ -14,12 +14,12 @@ from rack_support import wait_for_status
 from support import assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 SERVER_COUNT = 24
-DELAY_SECONDS = float(os.environ.get("CASE_DELAY_SECONDS", 2))
+DELAY_SECONDS = float(os.environ.get("CASE_DELAY_SECONDS", 1.3))
 REPLACEMENT_SECONDS_MAX = 90
 
 
-def check_behaviour(pool):
-    hosts, delays = Router().add_hosts(SERVER_COUNT), PacketDelays(DELAY_SECONDS)
+def check_behaviour(pool, delay_seconds=DELAY_SECONDS):
+    hosts, delays = Router().add_hosts(SERVER_COUNT), PacketDelays(delay_seconds)
     servers = RoutedServers(pool, hosts, ())
     pool.run_command("pool", "create", "--output", pool.directory, *(f"{host.address}:7400" for host in hosts))
     for index in range(SERVER_COUNT):

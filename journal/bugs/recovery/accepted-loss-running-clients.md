@@ -32,7 +32,8 @@ latest epoch of an idle group can be in another's range until the next snapshot,
 
 **Open.** A read at an explicit epoch returns older values from old disks that lack only unreported writes (`old_disks_lack_unreported_write`).
 A reader can read such old disks if its snapshot was [deleted before they started](deletion-accepts-old-disks.md).
-A group cannot tell whether it lost writes, so it also refuses intact epochs (`lossless_recovery_refuses_history`).
+A group cannot tell whether it lost writes, so it also refuses intact epochs (`lossless_recovery_refuses_history`). No rule can avoid that: an idle group's replicas equal
+old copies that lack one later write, and with those a read at such an epoch would be wrong (`accepted_loss_changes_explicit_epoch`).
 
 **Tests.** `an_accepted_loss_advances_the_restored_version_once`, `an_accepted_loss_makes_only_the_lost_epochs_unreadable`, and the cases
 `accepted_loss_reaches_connected_clients`, `accepted_loss_open_attempt_commits_holes`, `accepted_loss_open_reader_mixes_steps`,

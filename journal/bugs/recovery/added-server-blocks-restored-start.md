@@ -1,4 +1,4 @@
-# A server that was added after a backup keeps the restored pool stopped (open)
+# A server that was added after a backup kept the restored pool stopped
 
 **Found by** a model, in a test.
 
@@ -8,7 +8,9 @@ and erased. The voters' message names no server, and advises `--accept-loss`. A 
 **Cause,** from reading. Before the election, the discarded map and catalog continue the backup's, so the restored servers adopt them.
 `has_committed_entry` in `compare_voters` then stays false until the process ends.
 
-**No fix has been tried.** The same evidence stops voters with old disks from undoing an extension. Ignoring a server that the voters'
-map lacks, or forgetting its evidence when it stops, would let that old state win.
+**Fix.** An unregistered server applies no update from an unregistered one that its map lacks. Its voter asks that server instead, waits only while it answers
+with a later entry, and names it in the log. A restarted voter pings all members of its membership, so that they learn of an added voter at once.
 
-**Test.** The expected failure `added_server_blocks_restored_start`, which also checks the remedy.
+**Why old state cannot win by that.** The start never relied on unlisted servers, which are heard only by chance. It needs most servers of the stored map, and one of those with the extension stops it.
+
+**Test.** `added_server_blocks_restored_start`.

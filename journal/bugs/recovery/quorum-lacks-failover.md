@@ -13,7 +13,14 @@ one has further records. The choice is that of a reconstruction. Servers of anot
 
 **Rejected.** Reconstructing every group. Servers report the replicas of their start, so a healthy group of a running pool could be moved to an unfinished failover.
 
-**Open.** If two servers return with superseded logs, their group adopts those at the start, before any command: 14 of 300 reads returned overwritten values.
-The voters' survey compares only the highest map version and container id of each server's replicas, and would need each group's configuration. That was not tried.
+**Two superseded logs.** If two servers returned with those, their group adopted them at the start, before any command: 14 of 300 reads returned overwritten values.
+A leader sends records only once its configuration is recorded, so a stored record after a replica's image and last link proves the swap. Each registration now lists such
+configurations, and the pool service repeats the missing swaps before it admits that server. That applies only to a configuration from before a cold start, with no accepted loss since,
+and not to a directory of another history. A failover needs all its new replicas registered, so it cannot overtake a server of its group that has the proof.
 
-**Tests.** The case `accepted_loss_keeps_failover_of_old_voters`, and the expected failure `old_voters_adopt_two_superseded_logs`.
+Comparing log lengths in the voters' survey was rejected: after a power loss in a failover, an unrecorded configuration can have the longest remaining log, and that pool must start.
+
+**Cost and limits.** A registration has about 40 bytes more per replica, and 2 KiB per directory. There is no proof while all members of the later configuration are down, or if each has
+compacted its log after its last record.
+
+**Tests.** The cases `accepted_loss_keeps_failover_of_old_voters` and `old_voters_adopt_two_superseded_logs`.

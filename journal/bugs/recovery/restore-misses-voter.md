@@ -9,13 +9,15 @@ took their own replicas for superseded ones, which they delete.
 only a minority of the servers have newer index replicas. Their warning names those servers. `--accept-loss` then reconstructs the
 configurations, and no longer prefers a recorded one that has a single log.
 
-**Cost and limits.** Three old copies of voters also need the command if the later failovers involved only a minority of the servers. If
-the missed voter and two restored ones run for 5 s before the other voters start, they still form the quorum, because two old disks are
-a tolerated fault. The restore must then be repeated. The command keeps the missed voter's catalog, so containers and snapshots that
+**Three later corrections.** Servers were classified by their index replicas alone. Each now also reports the map and its own incarnation that it had stored at its start.
+- With few groups, most servers have no replica and counted as restored, so three old voters blocked a pool whose other servers were current. A newer stored map now counts too.
+- Two voters that had been down counted as restored, and with two old disks blocked a pool within the failure model. A server that the newest map marks down, in the
+  incarnation that it has stored, no longer counts, and the old disks must be more than two.
+- If the missed voter and two restored ones started first, they formed the quorum. They now wait if three servers lack a registration that the newest map has, which two old disks cannot explain.
+
+**Cost and limits.** In a pool of five, the missed voter and two restored ones alone equal a pool with two old disks, and start after 5 s. The restore must then be repeated.
+The command keeps the missed voter's catalog, so containers and snapshots that
 were deleted after the backup stay deleted. With two missed voters, a test also saw stripes that lacked over two fragments.
 
-**Open regression**, found in a test. With few groups, three old copies of voters block the start although all other servers are current:
-`find_unrestored_minority` counts a server without newer index replicas as restored. No fix has been tried. The expected failure is `three_old_voters_block_start`.
-
-**Tests.** The case `missed_voter_leaves_groups_unserved`, and `the_single_log_of_a_server_that_a_restore_missed_is_not_chosen`.
-The expected failure `missed_voter_starts_before_restored_majority` shows the limit.
+**Tests.** The cases `missed_voter_leaves_groups_unserved`, `missed_voter_starts_before_restored_majority` and `three_old_voters_block_start`,
+`two_absent_voters_and_two_old_disks_are_no_incomplete_restore` and `the_single_log_of_a_server_that_a_restore_missed_is_not_chosen`.
