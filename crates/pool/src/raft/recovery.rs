@@ -155,6 +155,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
     };
     loop {
         let known_before_poll = node.view.get_state().publication.clone();
+        let entry_before_poll = known_before_poll.origin.get_last_entry();
         // Voters whose map lacks this server learn of it only from its datagrams.
         send_to_all(node, membership.nodes().map(|(_, host)| host.address.as_str()), Body::LeaderQuery);
         let mut answers = poller.poll_voters(node, voter, &membership, failed_leader).await;
@@ -217,6 +218,16 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
             Coverage::Insufficient => "too few voters confirm that they have this voter's history; start the other \
                 servers, and erase those that a restoration or an accepted loss has left out"
                 .to_owned(),
+            // Neither is a reason to accept a loss.
+            _ if longest.last_log_id < origin.get_last_entry() && longest.last_log_id >= entry_before_poll => {
+                "a newer map or catalog has arrived during the poll".to_owned()
+            }
+            _ if has_committed_entry
+                && (lacks_catalog || missing_change.is_some())
+                && voter.store.get_last_log_id() < longest.last_log_id =>
+            {
+                "a voter with a longer log must start first".to_owned()
+            }
             _ if !has_committed_entry || lacks_catalog || missing_change.is_some() => {
                 let change = missing_change.as_deref().unwrap_or("a server's map or catalog");
                 format!("the logs of the voters that answer are older than {change}; {LOSS_ADVICE}")
