@@ -1,6 +1,7 @@
 """Checkpoints must succeed while three voters of the pool service, with its leader, are CASE_DELAY_SECONDS late.
 
-All three must be replaced as voters. Promises: FM1, FM3. Kind: late servers fail a job.
+All three must be replaced as voters. At 2 s that stalls a step for about the default timeout, so the client has twice that.
+Promises: FM1, FM3. Kind: late servers fail a job.
 """
 
 import itertools
@@ -14,11 +15,11 @@ from rack_support import wait_for_status
 from support import assert_success, assert_true, run_case, verify_checkpoint, write_checkpoint
 
 SERVER_COUNT = 24
-DELAY_SECONDS = float(os.environ.get("CASE_DELAY_SECONDS", 1.3))
+DELAY_SECONDS = float(os.environ.get("CASE_DELAY_SECONDS", 2))
 REPLACEMENT_SECONDS_MAX = 90
 
 
-def check_behaviour(pool, delay_seconds=DELAY_SECONDS):
+def check_behaviour(pool, delay_seconds=DELAY_SECONDS, timeout_seconds=60):
     hosts, delays = Router().add_hosts(SERVER_COUNT), PacketDelays(delay_seconds)
     servers = RoutedServers(pool, hosts, ())
     pool.run_command("pool", "create", "--output", pool.directory, *(f"{host.address}:7400" for host in hosts))
@@ -27,7 +28,8 @@ def check_behaviour(pool, delay_seconds=DELAY_SECONDS):
     with delays.run_forwarding():
         servers.start_servers(range(SERVER_COUNT))
         pool.run_command("pool", "format", "--groups", SERVER_COUNT)
-        status, run = wait_for_status(pool, lambda status: len(status["service_voters"]) == 5), pool.open_run()
+        status = wait_for_status(pool, lambda status: len(status["service_voters"]) == 5)
+        run = pool.open_run(timeout=timeout_seconds)
         late_voters = sorted(status["service_voters"], key=lambda index: index != status["service_leader"])[:3]
         run.set_retention(1)
         for index in late_voters:

@@ -9,7 +9,7 @@ from support import run_case
 
 
 def check_behaviour(pool):
-    return three_late_voters_fail_no_call.check_behaviour(pool, delay_seconds=4)
+    return three_late_voters_fail_no_call.check_behaviour(pool, delay_seconds=4, timeout_seconds=30)
 
 
 if __name__ == "__main__":
