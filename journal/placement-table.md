@@ -63,8 +63,7 @@ checkpoint took 2.0 s, and the final imbalance was 1.000 (one run, on a loaded h
 
 ## Limits
 
-- Arbitrary pools, weights and states (5,000 seeds of 20 events) gave no panic, and every table converged. With down servers, a change can replace two index replicas of a group, and rarely three:
-  the member that acts for a down replica is the next in the row, whose order changes. Moving it to the front would undo the interleaving of domains that narrow stripes rely on, so that was not built.
+- Arbitrary pools, weights and states (5,000 seeds of 20 events) gave no panic, and every table converged. With down servers, a change [could replace three index replicas](bugs/pool/change-replaces-several-replicas.md) of a group.
 - In five of those events, a pool with a limit of three members per domain had survived a domain's loss by chance, and no longer did. Four had down servers, and the fifth had seven groups. [That is fixed](bugs/pool/domain-limit-never-falls.md).
 - A server that is reintegrated after its drain gets other slots, so its data moves again.
 - The substitutes of slow servers follow the order of all servers, so an extension, or the first table of an extended pool, changes them.

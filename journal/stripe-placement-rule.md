@@ -56,5 +56,4 @@ it after the upgrade with no command.
   fill up for that reason [are avoided](bugs/storage/restored-tolerance-fills-servers.md).
 - A weight that is set while a server is slow leaves some fragments on that server's substitutes. So does one that 0.6.0 applied after a window on most racks. `pool reintegrate` of the recovered servers moves them.
 - The inference misses a pool of 0.6.0 that gained the tolerance only after its creation, and whose weights or removals have since left no such prefix.
-- Only the limit of two is remembered. Six to eight unequal domains can still lose the tolerance of three parities for the sake of balance, as six racks of four do when one server is drained.
-  Keeping a limit of three would unbalance every such pool, also one without three parities, because the planner does not know the containers.
+- The limit of three [is kept only while a container has three parities](bugs/pool/drain-ends-three-parity-tolerance.md).

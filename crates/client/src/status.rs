@@ -14,7 +14,7 @@ use epochstore_placement::Placement;
 use epochstore_protocol::{
     CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PoolMap, PoolReply,
     PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus, SlowEvidence, StorageStatus,
-    TargetSpace,
+    TargetSpace, find_parity_count_max,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -377,7 +377,11 @@ fn aggregate_status(
     }
     status.problems = list_problems(reports, &status.catalog_usage);
     status.problems.extend(describe_imbalance(&balance).filter(|_| !status.is_rebalancing));
-    status.problems.extend(describe_missing_tolerance(placement, groups.values().copied()));
+    status.problems.extend(describe_missing_tolerance(
+        placement,
+        find_parity_count_max(records),
+        groups.values().copied(),
+    ));
     if !status.flapping_servers.is_empty() {
         let servers = Vec::from_iter(status.flapping_servers.iter().map(ServerId::to_string)).join(", ");
         status.problems.push(format!("flapping link, kept down until its outages end: server {servers}"));

@@ -23,15 +23,15 @@ pub(crate) fn is_extension_incomplete(map: &PoolMap) -> bool {
     map.iter_servers().any(|(server, _)| !has_joined(map, server) && !is_removed(map, server))
 }
 
-fn are_rows_tolerant(map: &PoolMap, preferences: &PreferenceTable) -> bool {
+fn are_rows_tolerant(map: &PoolMap, preferences: &PreferenceTable, limit: usize) -> bool {
     let mut rows = (0..map.parameters.group_count).map(|group| preferences.get_row(GroupId(group)).members);
-    rows.all(|members| preferences.get_domains().count_in_largest_domain(members) <= TOLERANT_DOMAIN_LIMIT)
+    rows.all(|members| preferences.get_domains().count_in_largest_domain(members) <= limit)
 }
 
 /// Returns whether the rows of `map` have, or once had, at most [`TOLERANT_DOMAIN_LIMIT`] members per fault domain.
 pub(crate) fn has_had_tolerance(map: &PoolMap, preferences: &PreferenceTable) -> bool {
     preferences.get_domain_member_count_max() <= TOLERANT_DOMAIN_LIMIT
-        || are_rows_tolerant(map, preferences)
+        || are_rows_tolerant(map, preferences, TOLERANT_DOMAIN_LIMIT)
         || map.table.is_some() && has_tolerant_prefix(map, preferences.get_domains())
 }
 
@@ -57,8 +57,9 @@ fn has_tolerant_prefix(map: &PoolMap, domains: &FaultDomains) -> bool {
     })
 }
 
-/// Returns whether the rows of `map` lack a tolerance that they have had, and that its servers allow.
-pub(crate) fn is_tolerance_missing(map: &PoolMap, preferences: &PreferenceTable) -> bool {
+/// Returns whether the rows of `map` lack a tolerance that they have had, and that its servers allow, with two
+/// parities or with `parity_count`.
+pub(crate) fn is_tolerance_missing(map: &PoolMap, preferences: &PreferenceTable, parity_count: usize) -> bool {
     let mut has_slot = vec![false; map.servers.len()];
     let members = (0..map.parameters.group_count).flat_map(|group| preferences.get_row(GroupId(group)).members);
     members.for_each(|member| has_slot[member.0 as usize] = true);
@@ -66,9 +67,9 @@ pub(crate) fn is_tolerance_missing(map: &PoolMap, preferences: &PreferenceTable)
     let is_assigned = |server: ServerId| map.keeps_slots(server) || has_slot[server.0 as usize];
     let weights = list_weights(map, |server| is_assigned(server) && !is_removed(map, server));
     let shares = Shares::new(&weights, preferences.get_domains(), map.parameters.group_count.into(), MEMBER_COUNT_MAX);
-    !are_rows_tolerant(map, preferences)
-        && has_had_tolerance(map, preferences)
-        && shares.find_feasible_limit() <= TOLERANT_DOMAIN_LIMIT
+    let is_missing = |limit| !are_rows_tolerant(map, preferences, limit) && shares.find_feasible_limit() <= limit;
+    is_missing(TOLERANT_DOMAIN_LIMIT) && has_had_tolerance(map, preferences)
+        || preferences.get_domain_member_count_max() <= parity_count && is_missing(parity_count)
 }
 
 /// Clears the `weights` of the servers without a slot that would end the tolerance, if the others keep it. They get

@@ -206,8 +206,9 @@ impl Placement {
     }
 
     /// Returns whether the table has yet to restore the tolerance of a fault domain's loss, which the pool has had.
-    pub fn is_domain_tolerance_missing(&self) -> bool {
-        domain_tolerance::is_tolerance_missing(&self.map, self.get_table())
+    /// `parity_count` is the highest of any container.
+    pub fn is_domain_tolerance_missing(&self, parity_count: usize) -> bool {
+        domain_tolerance::is_tolerance_missing(&self.map, self.get_table(), parity_count)
     }
 
     /// Compares the slots of the servers that are up or in maintenance with their weights.

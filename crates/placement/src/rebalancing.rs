@@ -24,12 +24,14 @@ pub fn create_first_table(map: &PoolMap) -> TableChange {
 }
 
 /// Returns the next change that the table of `map` needs, if there is one. `is_assigned` tells whether a server is
-/// neither drained nor excluded.
+/// neither drained nor excluded. `parity_count` is the highest of any container: groups that survive the loss of a fault
+/// domain with that many parities continue to do so, at any imbalance.
 ///
 /// A change replaces at most one index replica of a group, or else makes a backup its leader, so that a failover needs no
 /// copy of the index. It does neither in a group that does not satisfy `is_ready`.
 pub fn plan_table_change(
     map: &Arc<PoolMap>,
+    parity_count: usize,
     is_assigned: impl Fn(ServerId) -> bool,
     is_ready: impl Fn(GroupId) -> bool,
 ) -> Option<TableChange> {
@@ -50,13 +52,13 @@ pub fn plan_table_change(
     let mut step = Step {
         shares,
         active_replicas: groups.clone().map(|group| placement.get_layout(group).replicas.clone()).collect(),
-        is_ready: groups.map(is_ready).collect(),
+        is_ready: groups.map(&is_ready).collect(),
         limits: old_limits,
         rows: old_rows.clone(),
     };
     step.remove_unassigned_servers();
-    step.balance_members(has_had_tolerance);
-    step.balance_replicas(&old_rows);
+    step.balance_members(has_had_tolerance, parity_count);
+    step.balance_replicas(map, &old_rows);
     if step.rows == old_rows {
         step.balance_leaders();
     }
@@ -64,9 +66,10 @@ pub fn plan_table_change(
     for row in &mut rows {
         row.spares.retain(|(member, spare)| row.members.contains(member) && !row.members.contains(spare));
     }
+    keep_active_replicas(&placement, limits, &mut rows, is_ready);
     // A pool that is still starting needs no spares.
     if shares.iter_servers().all(|server| map.servers[server.0 as usize].has_started()) {
-        balance_spares(map, limits, &mut rows);
+        balance_spares(map, limits, parity_count, &mut rows);
     }
     (rows != old_rows || preferences.is_replayed() || map.table.is_some() && limits != old_limits)
         .then(|| create_change(map, limits, rows))
@@ -94,9 +97,9 @@ pub fn list_reinstated_servers(map: &PoolMap, change: &TableChange) -> Vec<Serve
 }
 
 /// Returns `map` after all changes that its table needs.
-pub fn compute_final_map(map: PoolMap, is_assigned: impl Fn(ServerId) -> bool) -> Arc<PoolMap> {
+pub fn compute_final_map(map: PoolMap, parity_count: usize, is_assigned: impl Fn(ServerId) -> bool) -> Arc<PoolMap> {
     let mut map = Arc::new(map);
-    while let Some(change) = plan_table_change(&map, &is_assigned, |_| true) {
+    while let Some(change) = plan_table_change(&map, parity_count, &is_assigned, |_| true) {
         Arc::make_mut(&mut map).change_table(&change).expect("a planned change is valid");
     }
     map
@@ -176,10 +179,15 @@ impl Step<'_> {
         }
     }
 
-    /// With `has_had_tolerance`, the recorded limit stays tolerant even while the rows cannot be.
-    fn balance_members(&mut self, has_had_tolerance: bool) {
-        let recorded_limit_max = if has_had_tolerance { TOLERANT_DOMAIN_LIMIT } else { MEMBER_COUNT_MAX };
-        let limit = self.shares.choose_domain_limit(recorded_limit_max.min(self.limits.member_count_max.into()));
+    /// A recorded limit that survives the loss of a fault domain stays even while the rows cannot satisfy it.
+    fn balance_members(&mut self, has_had_tolerance: bool, parity_count: usize) {
+        let old_limit = usize::from(self.limits.member_count_max);
+        let recorded_limit_max = match has_had_tolerance {
+            true => TOLERANT_DOMAIN_LIMIT,
+            false if old_limit <= parity_count => parity_count,
+            false => MEMBER_COUNT_MAX,
+        };
+        let limit = self.shares.choose_member_limit(recorded_limit_max.min(old_limit), parity_count);
         self.limits.member_count_max = limit.min(recorded_limit_max) as u8;
         let get_cost = |group: usize, server| {
             let row = &self.rows[group];
@@ -207,7 +215,9 @@ impl Step<'_> {
     }
 
     /// A pool whose members do not change keeps its limit, so that an upgrade alone copies no index.
-    fn balance_replicas(&mut self, old_rows: &[TableRow]) {
+    ///
+    /// A server that is down or slow gains no index replica, which [`keep_active_replicas`] could take away again forever.
+    fn balance_replicas(&mut self, map: &PoolMap, old_rows: &[TableRow]) {
         let has_new_members = self.rows.iter().zip(old_rows).any(|(row, old_row)| row.members != old_row.members);
         let shares = Shares { width: self.shares.width.min(INDEX_REPLICA_COUNT), ..self.shares };
         if has_new_members {
@@ -217,8 +227,15 @@ impl Step<'_> {
             let is_stored = self.active_replicas[group].contains(&server) || old_rows[group].replicas.contains(&server);
             if is_stored { self.get_index_cost(group) } else { MoveCost::Free }
         };
-        let (candidates, replicas): (Vec<_>, _) =
-            self.rows.iter().map(|row| (row.members.clone(), row.replicas.clone())).unzip();
+        let list_candidates = |row: &TableRow| {
+            let is_active = |state: ServerState| state.is_up() && state != ServerState::Slow;
+            let members = row.members.iter().copied();
+            members
+                .filter(|member| is_active(map.servers[member.0 as usize].state) || row.replicas.contains(member))
+                .collect()
+        };
+        let (candidates, replicas): (Vec<Vec<_>>, _) =
+            self.rows.iter().map(|row| (list_candidates(row), row.replicas.clone())).unzip();
         let balancer =
             Balancer::new(shares, self.limits.replica_count_max.into(), Some(&candidates), replicas, get_cost);
         for (row, replicas) in self.rows.iter_mut().zip(balancer.balance_rows(0)) {
@@ -251,8 +268,29 @@ fn complete_replicas(row: &mut TableRow, preferred: &[ServerId]) {
     }
 }
 
+/// The members that act for down or slow replicas follow the order of the row, which a change can alter. A row whose layout
+/// would thus gain too many replicas, or a leader without the index, names its active replicas instead.
+fn keep_active_replicas(
+    old: &Placement,
+    limits: DomainLimits,
+    rows: &mut [TableRow],
+    is_ready: impl Fn(GroupId) -> bool,
+) {
+    let new =
+        Placement::new(Arc::new(apply_change(old.get_map(), &create_change(old.get_map(), limits, rows.to_vec()))));
+    for (group, row) in (0..).map(GroupId).zip(rows) {
+        let [active, planned] = [old, &new].map(|placement| &placement.get_layout(group).replicas);
+        let added_count = planned.iter().filter(|replica| !active.contains(replica)).count();
+        if added_count > usize::from(is_ready(group)) || planned.first().is_some_and(|leader| !active.contains(leader))
+        {
+            row.replicas.clear();
+            complete_replicas(row, &[&active[..], planned].concat());
+        }
+    }
+}
+
 /// Moves spares from the servers that are above the tolerated level. A lower imbalance is not worth a map version.
-fn balance_spares(map: &PoolMap, limits: DomainLimits, rows: &mut Vec<TableRow>) {
+fn balance_spares(map: &PoolMap, limits: DomainLimits, parity_count: usize, rows: &mut Vec<TableRow>) {
     let keeps_slots = |server: ServerId| map.keeps_slots(server);
     if rows.iter().all(|row| row.members.iter().copied().all(keeps_slots)) {
         return;
@@ -277,15 +315,18 @@ fn balance_spares(map: &PoolMap, limits: DomainLimits, rows: &mut Vec<TableRow>)
     };
     let members = placement.list_slot_rows();
     // Layouts can survive the loss of a fault domain under a higher limit too, if servers of a large one are down.
-    let is_tolerant = members.iter().all(|row| shares.domains.count_in_largest_domain(row) <= TOLERANT_DOMAIN_LIMIT);
+    let member_count_max = members.iter().map(|row| shares.domains.count_in_largest_domain(row)).max().unwrap_or(0);
+    let tolerant_limit = [TOLERANT_DOMAIN_LIMIT, parity_count].into_iter().find(|&limit| member_count_max <= limit);
     let limit = shares.choose_domain_limit(limits.member_count_max.into()).max(limits.member_count_max.into());
-    let limit = if is_tolerant { limit.min(TOLERANT_DOMAIN_LIMIT) } else { limit };
+    let limit = limit.min(tolerant_limit.unwrap_or(limit));
     let tolerated_level = shares.compute_tolerated_level();
     let balance_rows =
         |limit| Balancer::new(shares, limit, None, members.clone(), get_cost).balance_rows(tolerated_level);
     let mut balanced = balance_rows(limit);
     // With the other slots fixed, the limit that would do for whole rows can leave the spares no choice.
-    if limit != TOLERANT_DOMAIN_LIMIT && shares.compute_highest_level(&shares.count_loads(&balanced)) > tolerated_level
+    if limit != TOLERANT_DOMAIN_LIMIT
+        && Some(limit) != tolerant_limit
+        && shares.compute_highest_level(&shares.count_loads(&balanced)) > tolerated_level
     {
         balanced = balance_rows(limit + 1);
     }

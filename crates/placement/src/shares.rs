@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, ServerId};
+use epochstore_protocol::{PARITY_COUNT_MAX, PARITY_COUNT_MIN, PoolMap, ServerId};
 
 use crate::domains::FaultDomains;
 use crate::hash::hash_words;
@@ -101,6 +101,12 @@ impl<'a> Shares<'a> {
         }
     }
 
+    /// Like [`Self::choose_domain_limit`], but also keeps a limit that survives a domain's failure with `parity_count`.
+    pub fn choose_member_limit(self, current_limit: usize, parity_count: usize) -> usize {
+        let limit = self.choose_domain_limit(current_limit);
+        if current_limit.max(self.find_feasible_limit()) <= parity_count { limit.min(parity_count) } else { limit }
+    }
+
     /// Returns the lowest limit per fault domain under which a group can have all its slots.
     pub fn find_feasible_limit(self) -> usize {
         let domains = self.list_domain_totals();
@@ -159,8 +165,9 @@ impl Balance {
         let tolerated_level = shares.compute_best_level(shares.width) / 100 * TOLERATED_PERCENTAGE;
         let overloaded_servers = Vec::from_iter(shares.iter_servers().filter(|it| get_level(it) > tolerated_level));
         let is_excessive = !overloaded_servers.is_empty();
-        let is_caused_by_domains = rows.iter().all(|row| domains.count_in_largest_domain(row) <= TOLERANT_DOMAIN_LIMIT)
-            && shares.compute_best_level(TOLERANT_DOMAIN_LIMIT) > shares.compute_tolerated_level();
+        let limit = rows.iter().map(|row| domains.count_in_largest_domain(row)).fold(TOLERANT_DOMAIN_LIMIT, usize::max);
+        let is_caused_by_domains =
+            limit <= PARITY_COUNT_MAX && shares.compute_best_level(limit) > shares.compute_tolerated_level();
         Self { group_counts, busiest_server, imbalance, is_excessive, is_caused_by_domains, overloaded_servers }
     }
 }

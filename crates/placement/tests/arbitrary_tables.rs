@@ -64,10 +64,11 @@ fn is_widest_tolerant_group(map: &PoolMap, members: &[ServerId]) -> bool {
 }
 
 /// Returns whether the table needed a change. Group G is ready if bit G % 64 of `ready_mask` is set.
-/// Without `is_strict`, any count of index replicas may change while a server is down.
-fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, label: &str) -> bool {
+fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, parity_count: usize, label: &str) -> bool {
     let is_ready = |group: GroupId| ready_mask >> (group.0 % 64) & 1 == 1;
-    let Some(change) = plan_table_change(map, |server| is_assigned(map, server), is_ready) else { return false };
+    let Some(change) = plan_table_change(map, parity_count, |server| is_assigned(map, server), is_ready) else {
+        return false;
+    };
     let old_layouts = compute_regular_layouts(map);
     let had_tolerance = tolerates_domain_failure(map);
     Arc::make_mut(map).change_table(&change).unwrap();
@@ -87,18 +88,19 @@ fn apply_next_change(map: &mut Arc<PoolMap>, ready_mask: u64, is_strict: bool, l
                 || has_unstarted_server && is_widest_tolerant_group(map, &new.members))
             && new.replicas.len() == old.replicas.len()
             && new.replicas.iter().all(|replica| new.members.contains(replica));
+        // Returning servers lead only if all replicas are returning.
+        let may_lead =
+            |it: &ServerId| old.replicas.contains(it) && !map.servers[it.0 as usize].state.avoids_leadership();
+        let has_indexed_leader = old.replicas.contains(&new.replicas[0]) || !new.replicas.iter().any(may_lead);
+        assert!(has_indexed_leader, "{label} group={group}: {old:?} became {new:?}");
         assert!(is_valid, "{label} group={group}: {old:?} became {new:?}");
-        let is_exempt = has_down_server && !is_strict;
-        assert!(
-            is_exempt || added_count <= usize::from(is_ready(group)),
-            "{label} group={group} added_count={added_count}"
-        );
+        assert!(added_count <= usize::from(is_ready(group)), "{label} group={group} added_count={added_count}");
     }
     true
 }
 
 /// `EPOCHSTORE_HISTORY_FACTOR` multiplies the count of seeds.
-fn check_histories(is_strict: bool) {
+fn check_histories(parity_count: usize) {
     let factor: u64 = std::env::var("EPOCHSTORE_HISTORY_FACTOR").map_or(1, |text| text.parse().unwrap());
     for seed in 0..100 * factor {
         let mut numbers = (seed << 32..).map(mix_bits);
@@ -110,10 +112,10 @@ fn check_histories(is_strict: bool) {
         for event in 0..20 {
             let label = format!("seed={seed} event={event}");
             change_map(Arc::make_mut(&mut map), domain_count, &mut draw_number);
-            apply_next_change(&mut map, draw_number(usize::MAX) as u64, is_strict, &label);
+            apply_next_change(&mut map, draw_number(usize::MAX) as u64, parity_count, &label);
             if draw_number(2) == 0 {
                 let has_converged =
-                    (0..CHANGE_COUNT_MAX).any(|_| !apply_next_change(&mut map, u64::MAX, is_strict, &label));
+                    (0..CHANGE_COUNT_MAX).any(|_| !apply_next_change(&mut map, u64::MAX, parity_count, &label));
                 assert!(has_converged, "{label}: the table still changes after {CHANGE_COUNT_MAX} changes");
             }
             Placement::new(map.clone()).compute_balance();
@@ -123,12 +125,10 @@ fn check_histories(is_strict: bool) {
 
 #[test]
 fn arbitrary_histories_converge() {
-    check_histories(false);
+    check_histories(3);
 }
 
-/// A known issue: the members that act for down replicas follow the order of the row, which a change can alter.
 #[test]
-#[should_panic(expected = "added_count=")]
 fn a_change_beside_down_servers_replaces_one_replica() {
-    check_histories(true);
+    check_histories(2);
 }

@@ -44,7 +44,7 @@ fn a_stop_changes_no_other_member_and_new_stripes_keep_their_spread() {
             }
         }
         let map = Arc::new(map);
-        assert_eq!(plan_table_change(&map, |_| true, |_| true), None);
+        assert_eq!(plan_table_change(&map, 2, |_| true, |_| true), None);
         assert_eq!(Placement::new(map).compute_balance().group_counts, healthy_balance.group_counts);
     }
 }

@@ -90,7 +90,7 @@ impl Pool {
     fn balance_table(&mut self) {
         for _ in 0..50 {
             let is_assigned = |server: ServerId| self.map.servers[server.0 as usize].state != Draining;
-            let Some(change) = plan_table_change(&Arc::new(self.map.clone()), is_assigned, |_| true) else { return };
+            let Some(change) = plan_table_change(&Arc::new(self.map.clone()), 2, is_assigned, |_| true) else { return };
             self.set_state(&list_reinstated_servers(&self.map, &change), Up);
             self.map.change_table(&change).unwrap();
         }
@@ -223,7 +223,7 @@ fn stripes_survive_a_rack_whenever_the_servers_allow_it() {
         pool.writer_move_count = seed / 12 % 2 * 3;
         for event in 0..16 {
             pool.apply_event(&mut draw_number);
-            assert!(!Placement::new(Arc::new(pool.map.clone())).is_domain_tolerance_missing());
+            assert!(!Placement::new(Arc::new(pool.map.clone())).is_domain_tolerance_missing(2));
             assert!(!pool.can_tolerate_rack() || pool.count_holders_per_rack() <= 2, "seed={seed} event={event}");
             pool.stripes.retain(|_| draw_number(2) == 0);
         }
@@ -283,7 +283,7 @@ fn a_table_that_forgot_the_tolerance_returns_to_it() {
         pool.balance_table();
         pool.set_member_limit(3);
         pool.set_state(&pool.list_servers(|entry| entry.state == Draining), Up);
-        assert_eq!(Placement::new(Arc::new(pool.map.clone())).is_domain_tolerance_missing(), has_had_tolerance);
+        assert_eq!(Placement::new(Arc::new(pool.map.clone())).is_domain_tolerance_missing(2), has_had_tolerance);
         pool.settle_and_write();
         assert_eq!(pool.count_holders_per_rack() <= 2, has_had_tolerance, "{added_racks:?}");
     }

@@ -78,7 +78,7 @@ impl Pool {
     fn plan_change(&self, is_ready: impl Fn(GroupId) -> bool) -> Option<TableChange> {
         let is_assigned =
             |server: ServerId| matches!(self.map.servers[server.0 as usize].state, ServerState::Up | ServerState::Down);
-        plan_table_change(&self.map, is_assigned, is_ready)
+        plan_table_change(&self.map, 2, is_assigned, is_ready)
     }
 
     /// Applies changes until none is needed, and checks what each does to the index replicas.

@@ -135,6 +135,14 @@ pub struct ContainerRecord {
     pub retention: Retention,
 }
 
+/// Returns the highest parity count of `records`, and at least that of the default redundancy.
+pub fn find_parity_count_max<'a>(records: impl IntoIterator<Item = &'a Arc<ContainerRecord>>) -> usize {
+    records
+        .into_iter()
+        .map(|record| record.options.redundancy.parity_count.into())
+        .fold(crate::PARITY_COUNT_MIN, usize::max)
+}
+
 /// The pool service's state that every server caches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochstore_placement::{Placement, compute_final_map, create_first_table};
-use epochstore_protocol::{ContainerId, GroupId, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState, ServerStatus};
+use epochstore_protocol::{
+    ContainerId, GroupId, PARITY_COUNT_MIN, PoolMap, ServerId, ServerState, ServerStatus, find_parity_count_max,
+};
 
 use crate::{Error, Pool, Result};
 
@@ -30,17 +32,19 @@ impl Pool {
             return Ok(());
         }
         let reports = self.fetch_server_statuses(placement.get_map()).await?;
-        let planned = Placement::new(balance_map(map));
         let records = self.list_containers().await?;
+        let planned = Placement::new(balance_map(map, find_parity_count_max(&records)));
         let parity_counts = records.iter().map(|record| (record.id, record.options.redundancy.parity_count.into()));
         check_reports(&placement, &planned, &reports, &parity_counts.collect())?;
         if is_index_checked { check_index_memory(&placement, &planned, &reports) } else { Ok(()) }
     }
 }
 
-fn balance_map(map: PoolMap) -> Arc<PoolMap> {
+fn balance_map(map: PoolMap, parity_count: usize) -> Arc<PoolMap> {
     let states = Vec::from_iter(map.servers.iter().map(|entry| entry.state));
-    compute_final_map(map, |server| !matches!(states[server.0 as usize], ServerState::Draining | ServerState::Excluded))
+    compute_final_map(map, parity_count, |server| {
+        !matches!(states[server.0 as usize], ServerState::Draining | ServerState::Excluded)
+    })
 }
 
 /// Estimates the memory of the entries that a server gains from the pool's mean per entry.

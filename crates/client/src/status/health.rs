@@ -122,10 +122,11 @@ pub(super) fn describe_imbalance(balance: &Balance) -> Option<String> {
 /// Describes what has to move before the pool survives the loss of as many fault domains as it can.
 pub(super) fn describe_missing_tolerance<'a>(
     placement: &Placement,
+    parity_count: usize,
     groups: impl Iterator<Item = &'a GroupStatus>,
 ) -> Option<String> {
     let subject = match groups.map(|group| group.concentrated_stripe_count).sum::<u64>() {
-        _ if placement.is_domain_tolerance_missing() => "groups have too many members".to_owned(),
+        _ if placement.is_domain_tolerance_missing(parity_count) => "groups have too many members".to_owned(),
         0 => return None,
         stripe_count => format!("{stripe_count} stripes have too many fragments"),
     };

@@ -105,7 +105,7 @@ fn tolerates_domain_failure(mut map: PoolMap) -> bool {
         return false;
     }
     let is_assigned = Vec::from_iter(map.servers.iter().map(|entry| entry.state.is_up()));
-    let placement = Placement::new(compute_final_map(map, |server| is_assigned[server.0 as usize]));
+    let placement = Placement::new(compute_final_map(map, PARITY_COUNT_MIN, |server| is_assigned[server.0 as usize]));
     (0..placement.get_map().parameters.group_count).all(|group| {
         let members = placement.get_layout(GroupId(group)).get_regular_members().iter().copied();
         placement.count_tolerated_domain_failures(members, PARITY_COUNT_MIN) > 0

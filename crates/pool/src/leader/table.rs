@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_placement::{changes_only_spares, create_first_table, list_reinstated_servers, plan_table_change};
-use epochstore_protocol::{Error, GroupId, MapVersion, PoolMap, Result, ServerId, ServerState, TableChange};
+use epochstore_protocol::{
+    Error, GroupId, MapVersion, PoolMap, Result, ServerId, ServerState, TableChange, find_parity_count_max,
+};
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
@@ -65,8 +67,12 @@ impl Leader {
         let maps = self.machine.read_state(|state| state.get_map().cloned().zip(state.build_assigned_map()));
         let (map, assigned_map) = maps.ok_or_else(make_unformatted_error)?;
         let assigned_map = Arc::new(assigned_map);
+        let parity_count =
+            self.machine.read_state(|state| find_parity_count_max(state.get_catalog().containers.values()));
         let groups = BTreeSet::from_iter((0..map.parameters.group_count).map(GroupId));
-        let Some((mut change, has_only_spares)) = plan_change(&map, &assigned_map, groups.clone()).await? else {
+        let Some((mut change, has_only_spares)) =
+            plan_change(&map, &assigned_map, parity_count, groups.clone()).await?
+        else {
             return Ok(Some(map.version));
         };
         // Under congestion, a new map can take longer to reach all clients than their timeout.
@@ -81,7 +87,8 @@ impl Leader {
                 if progress.changed_version == Some(map.version) && progress.start_time.elapsed() < COMPLETION_TIMEOUT {
                     return Ok(None);
                 }
-                let Some((partial_change, _)) = plan_change(&map, &assigned_map, ready_groups).await? else {
+                let Some((partial_change, _)) = plan_change(&map, &assigned_map, parity_count, ready_groups).await?
+                else {
                     return Ok(None);
                 };
                 change = partial_change;
@@ -109,12 +116,13 @@ impl Leader {
 async fn plan_change(
     map: &Arc<PoolMap>,
     assigned_map: &Arc<PoolMap>,
+    parity_count: usize,
     ready_groups: BTreeSet<GroupId>,
 ) -> Result<Option<(TableChange, bool)>> {
     let (map, assigned_map) = (map.clone(), assigned_map.clone());
     run_computation(move || {
         let is_assigned = |server: ServerId| assigned_map.servers[server.0 as usize].state == ServerState::Up;
-        let change = plan_table_change(&map, is_assigned, |group| ready_groups.contains(&group))?;
+        let change = plan_table_change(&map, parity_count, is_assigned, |group| ready_groups.contains(&group))?;
         let has_only_spares = changes_only_spares(&map, &change);
         Some((change, has_only_spares))
     })

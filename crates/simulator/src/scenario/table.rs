@@ -1,7 +1,7 @@
 //! Changes of the placement table, at any time. The pool service's leader waits for the groups only to spare them a pause.
 
 use epochstore_placement::{create_first_table, plan_table_change};
-use epochstore_protocol::{PoolRequest, ServerId, ServerState, Weight};
+use epochstore_protocol::{PoolRequest, ServerId, ServerState, Weight, find_parity_count_max};
 
 use super::world::World;
 
@@ -44,7 +44,8 @@ pub(super) fn advance_table(world: &World) {
     let assigned_map =
         world.get_cluster().update_pool(|pool, _| pool.build_assigned_map()).expect("the pool is formatted");
     let is_assigned = |server: ServerId| assigned_map.servers[server.0 as usize].state == ServerState::Up;
-    let change = plan_table_change(&map, is_assigned, |group| ready_groups.contains(&group));
+    let parity_count = find_parity_count_max(world.read_cluster().get_pool().get_catalog().containers.values());
+    let change = plan_table_change(&map, parity_count, is_assigned, |group| ready_groups.contains(&group));
     let Some(change) = change.filter(|_| world.read_cluster().is_pool_available) else { return };
     let before = world.read_cluster().placement.clone();
     world.get_cluster().update_pool(|pool, _| pool.change_table(change)).expect("the map is current");
