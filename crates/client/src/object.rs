@@ -138,9 +138,30 @@ impl Object {
         keys: &[(impl AsRef<[u8]>, impl AsRef<[u8]>)],
         position: &ReadPosition,
     ) -> Result<Versioned<Vec<Option<Versioned<Bytes>>>>> {
+        self.read_keys(keys, position, true).await
+    }
+
+    /// Like [`Self::get_many`], for a caller that reads other keys at the resulting epoch. A latest read of several dkeys
+    /// therefore waits for each cross-group commit to this object in their groups.
+    #[doc(hidden)]
+    pub async fn get_many_at_object_epoch(
+        &self,
+        keys: &[(impl AsRef<[u8]>, impl AsRef<[u8]>)],
+        position: &ReadPosition,
+    ) -> Result<Versioned<Vec<Option<Versioned<Bytes>>>>> {
+        self.read_keys(keys, position, false).await
+    }
+
+    async fn read_keys(
+        &self,
+        keys: &[(impl AsRef<[u8]>, impl AsRef<[u8]>)],
+        position: &ReadPosition,
+        is_limited_to_keys: bool,
+    ) -> Result<Versioned<Vec<Option<Versioned<Bytes>>>>> {
         let keys: Vec<_> =
             keys.iter().map(|(dkey, akey)| self.build_key(dkey.as_ref(), akey.as_ref())).collect::<Result<_>>()?;
         let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
+        view.is_limited_to_keys = is_limited_to_keys;
         retry_read!(view, read_values(&mut view, &keys).await)
     }
 

@@ -50,6 +50,8 @@ pub(crate) struct View<'a> {
     pub(crate) container: &'a Container,
     epoch: ReadEpoch,
     is_latest: bool,
+    /// Whether no other keys are read at the epoch of a read of values, so that it need not cover their whole object.
+    pub(crate) is_limited_to_keys: bool,
     move_count: u32,
     /// Advanced by the duration of each lookup: one that waited for an outage to end does not predict the next attempt.
     attempt_start_time: Instant,
@@ -86,7 +88,15 @@ impl<'a> View<'a> {
         };
         let (is_latest, timer) =
             (*position == ReadPosition::Latest, container.get_pool().start_retry_timer().start_timeout());
-        Ok(Self { container, epoch, is_latest, move_count: 0, attempt_start_time: Instant::now(), timer })
+        Ok(Self {
+            container,
+            epoch,
+            is_latest,
+            is_limited_to_keys: false,
+            move_count: 0,
+            attempt_start_time: Instant::now(),
+            timer,
+        })
     }
 
     /// Returns the read's epoch. A latest read that has needed no query is valid at any epoch seen so far.
@@ -131,7 +141,7 @@ impl<'a> View<'a> {
         queries: Vec<(GroupId, Query)>,
     ) -> Result<Vec<Option<QueryResult>>> {
         if matches!(self.epoch, ReadEpoch::Latest { .. }) && has_several_parts(&queries) {
-            match make_extent_epoch_queries(&queries) {
+            match make_epoch_queries(&queries, self.is_limited_to_keys) {
                 Some(epoch_queries) => self.run_epoch_queries(epoch_queries).await?,
                 // Callers list further keys at the epoch of a read of values, so it must cover their whole object.
                 None => {
@@ -197,10 +207,12 @@ impl<'a> View<'a> {
     }
 }
 
-/// Returns queries that read nothing, but wait for the same cross-group commits, if `queries` read only extents.
-fn make_extent_epoch_queries(queries: &[(GroupId, Query)]) -> Option<Vec<(GroupId, Query)>> {
+/// Returns queries that read nothing, but wait for the same cross-group commits, if `queries` read only extents, or
+/// only values with `is_limited_to_keys`.
+fn make_epoch_queries(queries: &[(GroupId, Query)], is_limited_to_keys: bool) -> Option<Vec<(GroupId, Query)>> {
     let convert_query = |(group, query): &(GroupId, Query)| match query {
         Query::Extents { object, regions } => Some((*group, Query::EpochOfExtents(*object, regions.clone()))),
+        Query::Values(keys) if is_limited_to_keys => Some((*group, Query::EpochOfValues(keys.clone()))),
         _ => None,
     };
     queries.iter().map(convert_query).collect()
@@ -221,7 +233,9 @@ fn find_only_object(queries: &[(GroupId, Query)]) -> Option<ObjectId> {
         Query::Extents { object, .. } | Query::ListKeys { object, .. } | Query::ListChunks { object, .. } => {
             Some(*object)
         }
-        Query::Values(keys) => keys.iter().map(|key| Some(key.object)).reduce(intersect)?,
+        Query::Values(keys) | Query::EpochOfValues(keys) => {
+            keys.iter().map(|key| Some(key.object)).reduce(intersect)?
+        }
         Query::EpochOfExtents(object, _) | Query::ListValues { object, .. } => Some(*object),
         Query::Changes { .. } => None,
         Query::EpochOnly(object) => *object,

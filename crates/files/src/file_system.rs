@@ -95,6 +95,6 @@ impl FileSystem {
 
     /// Reads values at one epoch.
     pub(crate) async fn read_values(&self, keys: &[Key]) -> Result<Versioned<Vec<Option<Versioned<Bytes>>>>> {
-        Ok(self.tree.get_many(keys, &self.get_position()).await?)
+        Ok(self.tree.get_many_at_object_epoch(keys, &self.get_position()).await?)
     }
 }

@@ -109,7 +109,7 @@ impl<'a> QueryScope<'a> {
                 }
                 Self::Regions(*object, chunks)
             }
-            Query::Values(keys) => Self::Keys(keys.iter().collect()),
+            Query::Values(keys) | Query::EpochOfValues(keys) => Self::Keys(keys.iter().collect()),
             Query::ListKeys { object, dkey_prefix, .. } => Self::DkeyPrefix(*object, dkey_prefix),
             Query::ListValues { object, dkey, .. } => Self::DkeyPrefix(*object, dkey),
             Query::ListChunks { object, .. } => Self::Chunks(*object),

@@ -42,7 +42,7 @@ impl Container {
             }
             Query::ListChunks { object, before, limit } => Ok(self.list_chunks(*object, *before, *limit, epoch)),
             Query::Changes { base, cursor } => self.list_changes(*base, cursor.as_deref(), epoch),
-            Query::EpochOnly(_) | Query::EpochOfExtents(..) => Ok(QueryResult::Empty),
+            Query::EpochOnly(_) | Query::EpochOfExtents(..) | Query::EpochOfValues(_) => Ok(QueryResult::Empty),
         }
     }
 

@@ -77,6 +77,8 @@ pub enum Query {
         /// Only akeys above this are listed.
         after: Option<Bytes>,
     },
+    /// Like `EpochOnly`, for these values.
+    EpochOfValues(Vec<ValueKey>),
 }
 
 /// A part of an extent that no later write or punch hides.

@@ -14,6 +14,7 @@ leadership before it answers "undecided". A read of several groups takes its epo
 but overlap the same boxes, or for keys their whole object. The first version overlapped the whole array too. A further test showed that reads then failed while an
 unrelated commit's coordinator was unavailable (`unrelated_intent_blocks_latest_read`). Narrowing the keys as well brought the bug back for
 listings, which use the epoch of a read of other keys. So beyond two failures, one file's intent can still block lookups of other files.
+Only the file system lists at such an epoch, so `Object::get_many` now overlaps just its keys, as a read of one dkey does (`unrelated_intent_blocks_value_read`). Its first round carries those keys.
 
 **Rejected.** The client's seen epoch as the minimum helps only that process. A container in `GetLastEpoch` would make a read wait for
 the coordinators of all other arrays.
