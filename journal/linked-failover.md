@@ -34,7 +34,7 @@ Decoding on another thread would remove only the witness's share, and was not bu
 
 ## Two failures
 
-With only two survivors the group copies its index while it does not serve: a write with 6 million extents exceeds a timeout of 1.5 s
+With only two survivors the group copied its index while it did not serve: a write with 6 million extents exceeded a timeout of 1.5 s
 (`double_failover_copies_index`). Linking those two, with two witnesses, took 0.4 s, and was withdrawn. The wrong guess was that it adds no exposure,
 because the state is on two servers during a copy too. But until a copy is recorded, the failed servers' logs are still the group's. After a link
 they are superseded, and acknowledged writes depend on two disks until the backfill. A power loss that reaches two replicas first, and from which
@@ -54,7 +54,7 @@ On real processes, six trials with power losses, empty and old disks, a change o
 But a former leader can undo its last records only from its stored log, at a restart. The wrong guess was that this is rare. A paused leader finds the client's
 request in its socket when it resumes, and logs it on itself and on a backup that was paused too. If both survivors then fail before the backfill, no old log is usable, and
 the group waits for an operator. `survivors_fail_after_double_pause` failed five of five runs with the link, and none of five with the copy. The power-loss tests restart every
-server, so they could not show it. Another design must let a running replica drop the records beyond the link.
+server, so they could not show it. [The third design](origins.md) never applies them.
 
 ## Measurements
 
@@ -95,7 +95,7 @@ The last needs an old disk from after the link with both other survivors down, w
 The [independent check](independent-check.md) then found that a failover compared the newest snapshot with the old log alone,
 before the witness had continued it, and so refused a complete log. A directed test now tries every combination of faults.
 
-## Not solved
+## Not solved at first
 
 A leader that returns has no replica, so its groups fetch and install images while they do not serve. A paused server that is
 readmitted during a checkpoint therefore still costs a time that grows with the index. So does the loss of two replicas, or of a

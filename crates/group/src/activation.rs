@@ -8,11 +8,11 @@
 //! A wrong guess of the predecessor fails in step 4 and harms nothing. A surviving replica therefore starts from the
 //! configuration that it knows, adopts its own log, and serves after one round trip and one swap.
 //!
-//! With a large index and three survivors, steps 1 to 3 copy no state; see [`linking`].
+//! With a large index and two survivors, steps 1 to 3 copy no state; see [`linking`].
 
 mod linking;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochstore_protocol::{
@@ -20,8 +20,8 @@ use epochstore_protocol::{
     ServerId, ServerInstance,
 };
 
-use self::linking::Comparison;
-use crate::adoption::{Adoption, LogEnd, NewestSnapshot, Sources};
+use self::linking::{AdoptedLogs, Comparison};
+use crate::adoption::{Adoption, LogEnd, NewestSnapshot, Source, Sources};
 use crate::context::Context;
 use crate::entry::LogPosition;
 use crate::message::PeerMessage;
@@ -50,8 +50,8 @@ pub(crate) struct Activation {
     pub configuration: GroupConfiguration,
     /// `None` until the pool service has answered. The group then starts another attempt.
     pub predecessor: Option<GroupConfiguration>,
-    /// The backup that gets no state before the group serves.
-    pub witness: Option<ServerInstance>,
+    /// The backups that get no state before the group serves.
+    pub witnesses: Vec<ServerInstance>,
     /// That of the last [`Sources`].
     required_epoch: Epoch,
     /// That of the last [`Sources`].
@@ -60,10 +60,10 @@ pub(crate) struct Activation {
     has_restarted_sources: bool,
     /// The clock when the reported position first arrived. Replicas had restarted by then, so every lost write is earlier.
     /// A candidate that is created while the group waits for the operator is later.
-    restart_epoch: Option<Epoch>,
+    pub restart_epoch: Option<Epoch>,
     /// The position and last epoch of a collected state that was below `required_epoch`.
     refused_end: Option<(LogPosition, Epoch)>,
-    /// The highest epoch of a snapshot that this attempt has seen. Every group had logged it, even if it is deleted now.
+    /// The highest epoch of a snapshot that the pool service has named. Every group had logged it, even if it is deleted now.
     logged_epoch: Epoch,
     step: Step,
     retry: Backoff,
@@ -74,9 +74,9 @@ enum Step {
     Compare(Comparison),
     /// `earlier` is the state from the source before this one, and `later_sources` follow it.
     Fetch {
-        source: ServerInstance,
+        source: Source,
         earlier: Option<Box<GroupState>>,
-        later_sources: VecDeque<ServerInstance>,
+        later_sources: VecDeque<Source>,
         buffer: ImageBuffer,
         retry_count: u32,
     },
@@ -104,7 +104,7 @@ impl Activation {
             group,
             configuration,
             predecessor,
-            witness: None,
+            witnesses: Vec::new(),
             required_epoch: Epoch::ZERO,
             is_loss_accepted: false,
             has_restarted_sources: false,
@@ -157,7 +157,9 @@ impl Activation {
                     self.send_requests(false, context);
                 }
             }
-            Step::Fetch { source, .. } if context.get_reachable_instance(source.server) != Some(*source) => {
+            Step::Fetch { source, .. }
+                if context.get_reachable_instance(source.instance.server) != Some(source.instance) =>
+            {
                 self.begin_seal(replicas, context);
             }
             _ => {}
@@ -183,18 +185,30 @@ impl Activation {
 
     fn list_awaited_servers(&self) -> Vec<ServerId> {
         match &self.step {
-            Step::Seal(adoption) => {
-                self.iter_old_replicas().map(|old| old.server).filter(|server| !adoption.has_answer(*server)).collect()
-            }
+            Step::Seal(adoption) => self
+                .list_missing_answers(adoption)
+                .into_iter()
+                .map(|(server, _)| server)
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
             Step::Compare(comparison) => comparison.pending.iter().map(|survivor| survivor.server).collect(),
-            Step::Fetch { source, .. } => vec![source.server],
+            Step::Fetch { source, .. } => vec![source.instance.server],
             Step::Install { pending, .. } => pending.keys().map(|replica| replica.server).collect(),
             Step::Record => Vec::new(),
         }
     }
 
-    fn iter_old_replicas(&self) -> impl Iterator<Item = &ServerInstance> {
-        self.predecessor.iter().flat_map(|predecessor| &predecessor.replicas)
+    /// Returns the servers whose log of the predecessor or of an origin `adoption` still lacks an answer about.
+    fn list_missing_answers(&self, adoption: &Adoption) -> Vec<(ServerId, ConfigurationId)> {
+        let old_replicas = self.predecessor.iter().flat_map(|predecessor| &predecessor.replicas);
+        let logs = old_replicas.map(|old| (old.server, self.get_predecessor_id())).chain(adoption.iter_origin_logs());
+        logs.filter(|&(server, configuration)| !adoption.has_answer(server, configuration)).collect()
+    }
+
+    /// Returns whether the backups may have received an image, and the pool service certainly no swap.
+    pub fn is_installing(&self) -> bool {
+        matches!(self.step, Step::Install { .. })
     }
 
     pub fn get_predecessor_id(&self) -> ConfigurationId {
@@ -218,8 +232,8 @@ impl Activation {
                 adoption.repeat_pool_requests(context);
                 // The known predecessor may have been replaced, and its replicas removed.
                 context.pool.request_lookup(self.group);
-                let message = PeerMessage::Seal { configuration: predecessor, map_version: context.get_map_version() };
-                for server in self.list_awaited_servers() {
+                for (server, configuration) in self.list_missing_answers(adoption) {
+                    let message = PeerMessage::Seal { configuration, map_version: context.get_map_version() };
                     // A server that the map has given up may still be alive, and may have the only copy.
                     if is_retry || context.get_reachable_instance(server).is_some() {
                         context.send_message(server, self.group, &message);
@@ -228,8 +242,9 @@ impl Activation {
             }
             Step::Compare(comparison) => self.send_comparison(comparison, context),
             Step::Fetch { source, buffer, .. } => {
-                let message = PeerMessage::Fetch { configuration: predecessor, offset: buffer.get_received_bytes() };
-                context.send_message(source.server, self.group, &message);
+                let message =
+                    PeerMessage::Fetch { configuration: source.configuration, offset: buffer.get_received_bytes() };
+                context.send_message(source.instance.server, self.group, &message);
             }
             Step::Install { image, links, pending } => {
                 for (replica, offset) in pending {
@@ -259,12 +274,12 @@ impl Activation {
         if self.predecessor.as_ref().is_some_and(|predecessor| predecessor.replicas.is_empty()) {
             return self.begin_install(GroupState::new(self.group), replicas, context);
         }
-        if let Some(comparison) = self.plan_comparison(replicas, context) {
+        if let Some(comparison) = self.plan_comparison(None, replicas, context) {
             return self.enter_step(Step::Compare(comparison), context);
         }
         let mut adoption = Adoption::new(self.group, context.now.monotonic, self.refused_end);
         let own_end = find_log(replicas, self.get_predecessor_id()).map(|replica| replica.get_log_end());
-        adoption.add_answer(context.options.instance, own_end);
+        adoption.add_answer(context.options.instance, self.get_predecessor_id(), own_end);
         self.step = Step::Seal(adoption);
         self.try_adoption(replicas, context);
         if matches!(self.step, Step::Seal(_)) {
@@ -281,16 +296,15 @@ impl Activation {
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) {
-        if configuration != self.get_predecessor_id() {
-            return;
-        }
         match &mut self.step {
             Step::Seal(adoption) => {
-                adoption.add_answer(sender, end);
+                adoption.add_answer(sender, configuration, end);
                 self.try_adoption(replicas, context);
             }
             // The source has removed its replica, so a successor is recorded.
-            Step::Fetch { source, .. } if *source == sender && end.is_none() => {
+            Step::Fetch { source, .. }
+                if (source.instance, source.configuration) == (sender, configuration) && end.is_none() =>
+            {
                 context.pool.request_lookup(self.group);
             }
             _ => {}
@@ -314,12 +328,14 @@ impl Activation {
         &mut self,
         position: LogPosition,
         loss: &AcceptedLoss,
+        logged_epoch: Epoch,
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) {
         if let Step::Seal(adoption) = &mut self.step
             && adoption.record_reported_position(position, loss)
         {
+            self.logged_epoch = self.logged_epoch.max(logged_epoch);
             self.restart_epoch.get_or_insert(Epoch::ZERO.compute_successor(self.group, context.get_pool_time()));
             self.try_adoption(replicas, context);
         }
@@ -327,9 +343,13 @@ impl Activation {
 
     fn try_adoption(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
         let (Step::Seal(adoption), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
-        let Some(Sources { replicas: sources, required_epoch, is_loss_accepted }) =
+        let had_origins = adoption.iter_origin_logs().next().is_some();
+        let Some(Sources { logs: sources, end, has_survivor, required_epoch, is_loss_accepted }) =
             adoption.choose_sources(predecessor, context)
         else {
+            if !had_origins && adoption.iter_origin_logs().next().is_some() {
+                self.send_requests(false, context);
+            }
             return;
         };
         if sources.is_empty() {
@@ -342,12 +362,22 @@ impl Activation {
             return self.begin_install(state, replicas, context);
         }
         (self.required_epoch, self.is_loss_accepted) = (required_epoch, is_loss_accepted);
-        self.has_restarted_sources = !predecessor.replicas.contains(&sources[0]);
+        self.has_restarted_sources = !has_survivor;
+        if sources[0].configuration != predecessor.id {
+            context.count_rare_event("log of an origin adopted");
+        }
         if self.has_restarted_sources {
             context.count_rare_event("log of a restarted replica adopted");
         }
         if sources.len() > 1 {
             context.count_rare_event("adopted log continued by a witness");
+        }
+        if !has_survivor
+            && !is_loss_accepted
+            && let Some(comparison) =
+                self.plan_comparison(Some(AdoptedLogs { sources: sources.clone(), end }), replicas, context)
+        {
+            return self.enter_step(Step::Compare(comparison), context);
         }
         if let Err(error) = self.collect_logs(None, sources, replicas, context) {
             tracing::error!(group = %self.group, %error, "cannot adopt this server's log");
@@ -358,12 +388,13 @@ impl Activation {
     fn collect_logs(
         &mut self,
         mut state: Option<GroupState>,
-        mut sources: VecDeque<ServerInstance>,
+        mut sources: VecDeque<Source>,
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Result<()> {
         while let Some(source) = sources.pop_front() {
-            let own_log = find_log(replicas, self.get_predecessor_id()).filter(|_| source == context.options.instance);
+            let own_log =
+                find_log(replicas, source.configuration).filter(|_| source.instance == context.options.instance);
             let Some(own_log) = own_log else {
                 let (earlier, buffer) = (state.map(Box::new), ImageBuffer::default());
                 self.enter_step(
@@ -372,7 +403,7 @@ impl Activation {
                 );
                 return Ok(());
             };
-            state = Some(own_log.continue_state(state, &context.options)?);
+            state = Some(own_log.continue_state(state, source.end, &context.options)?);
         }
         match state {
             Some(state) if state.last_epoch < self.required_epoch => {
@@ -400,10 +431,10 @@ impl Activation {
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Result<()> {
-        let key = ReplicaKey { group: self.group, configuration: self.get_predecessor_id() };
+        let key = ReplicaKey { group: self.group, configuration };
         let Step::Fetch { source, earlier, later_sources, buffer, retry_count } = &mut self.step else { return Ok(()) };
         // One instance has one sealed log, so its image has every committed record of the log that it reported.
-        if sender != *source || configuration != key.configuration {
+        if (sender, configuration) != (source.instance, source.configuration) {
             return Ok(());
         }
         match buffer.add_chunk(chunk) {
@@ -417,8 +448,8 @@ impl Activation {
                 context.count_rare_event("log fetched from another server");
                 let fetched = Replica::decode_image(key, image, &context.options)?;
                 let state = match earlier.as_deref() {
-                    None if !fetched.is_witness() => fetched.state,
-                    earlier => fetched.continue_state(earlier.cloned(), &context.options)?,
+                    None => fetched.into_state(source.end, &context.options)?,
+                    earlier => fetched.continue_state(earlier.cloned(), source.end, &context.options)?,
                 };
                 let sources = later_sources.clone();
                 self.collect_logs(Some(state), sources, replicas, context)?;

@@ -14,7 +14,7 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::MemoryBudget;
+use crate::{ImageDecoder, MemoryBudget};
 
 /// The driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -192,10 +192,12 @@ pub enum Action {
     RequireMap(MapVersion),
     /// A group has state from this pool time, so all servers should continue from at least there.
     RaisePoolTime(Duration),
+    /// Calls [`ImageDecoder::decode_image`] once, on another thread than the host's.
+    DecodeImage(ImageDecoder),
 }
 
 /// The applied state of a group that this host serves. Everything in it is durable on all index replicas
-/// but a witness.
+/// but witnesses.
 #[derive(Clone, Copy)]
 pub struct LeaderView<'a> {
     /// The version index.
@@ -208,6 +210,8 @@ pub struct LeaderView<'a> {
     pub are_members_current: bool,
     /// Whether a backup has only the records since the last failover, and still needs the index.
     pub has_witness: bool,
+    /// The count of those backups.
+    pub witness_count: u32,
     /// Ids and copies of a lower generation are refused forever.
     pub expiry_fence: Generation,
     /// No later commit gets an epoch at or below this, except for intents that are already logged.

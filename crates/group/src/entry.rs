@@ -8,8 +8,8 @@
 
 use epochstore_index::{ArchiveStep, IndexUpdate, RetentionStep};
 use epochstore_protocol::{
-    CatalogVersion, CommitId, ContainerId, Epoch, Error, Generation, GroupConfiguration, GroupId, Result,
-    ServerInstance,
+    CatalogVersion, CommitId, ConfigurationId, ContainerId, Epoch, Error, Generation, GroupConfiguration, GroupId,
+    Result, ServerId, ServerInstance,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,15 @@ impl LogPosition {
     pub fn get_next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
+}
+
+/// An earlier configuration, whose replicas keep their logs until the witnesses of a linked successor have the state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub configuration: ConfigurationId,
+    pub servers: Vec<ServerId>,
+    /// The position of the link. Its records beyond that were never committed, and others have replaced them.
+    pub end: LogPosition,
 }
 
 /// The fields that all parts of a commit share.
@@ -106,6 +115,14 @@ pub(crate) enum Entry {
     Resolve { id: CommitId, coordinator: GroupId, decision: Option<Epoch> },
     /// Raises the expiry fence of stripes and copies, but not that of commit ids.
     ExpireCopies(Generation),
+    /// The first entry of a record: at most this many records before it were uncommitted when it was sent. Absent for 0.
+    Uncommitted(u64),
+    /// In a marker of a witness: its records continue any log of these, oldest first.
+    Origins(Vec<Origin>),
+    /// The first entry after a link of restarted replicas: records the restart gap up to this epoch.
+    Restart(Epoch),
+    /// In a marker of a witness: the next record begins with [`Entry::Restart`].
+    AwaitRestart,
 }
 
 impl Entry {
@@ -128,4 +145,29 @@ pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u
 /// Returns a record's position and its encoded entries.
 pub(crate) fn split_record(record: &[u8]) -> Result<(LogPosition, &[u8])> {
     decode_prefix(record)
+}
+
+/// Returns the position up to which `record` proves the log to be committed.
+pub(crate) fn find_committed_position(record: &[u8]) -> Result<LogPosition> {
+    let (position, entries) = split_record(record)?;
+    // Any other first entry can be large, so only the variant's index is compared.
+    let is_counted =
+        entries.first() == postcard::to_slice(&Entry::Uncommitted(0), &mut [0; 2]).ok().and_then(|it| it.first());
+    let uncommitted_count = match is_counted.then(|| decode_prefix(entries)).transpose()? {
+        Some((Entry::Uncommitted(count), _)) => count,
+        _ => 0,
+    };
+    Ok(LogPosition(position.0.saturating_sub(uncommitted_count).saturating_sub(1)))
+}
+
+/// Iterates over the entries of `record`, and ends after the first error.
+pub(crate) fn iter_entries(record: &[u8]) -> impl Iterator<Item = Result<Entry>> {
+    let mut remainder = Some(split_record(record).map(|(_, entries)| entries));
+    std::iter::from_fn(move || {
+        let entries = remainder.take().filter(|entries| !matches!(entries, Ok([])))?;
+        Some(entries.and_then(decode_prefix).map(|(entry, rest)| {
+            remainder = Some(Ok(rest));
+            entry
+        }))
+    })
 }

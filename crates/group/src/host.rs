@@ -108,10 +108,10 @@ impl GroupHost {
                         self.update_group(group, |group, context| group.handle_newest_snapshot(&snapshot, context));
                     }
                 }
-                PoolUpdate::LogPositions(positions, loss) => {
+                PoolUpdate::LogPositions(positions, loss, logged_epoch) => {
                     for (group, position) in positions {
                         self.update_group(group, |group, context| {
-                            group.handle_reported_position(position, &loss, context)
+                            group.handle_reported_position(position, &loss, logged_epoch, context)
                         });
                     }
                 }
@@ -176,12 +176,12 @@ impl GroupHost {
 
     /// Returns the applied state of `group`, if this host serves it.
     pub fn get_leader_view(&self, group: GroupId) -> Option<LeaderView<'_>> {
-        Some(self.groups.get(&group)?.group.get_leader()?.get_view())
+        Some(self.groups.get(&group)?.group.get_leader().filter(|leader| leader.is_ready())?.get_view())
     }
 
     /// Returns the groups that this host serves, in ascending order.
     pub fn list_served_groups(&self) -> Vec<GroupId> {
-        self.groups.iter().filter(|(_, hosted)| hosted.group.get_leader().is_some()).map(|(id, _)| *id).collect()
+        self.groups.keys().copied().filter(|group| self.get_leader_view(*group).is_some()).collect()
     }
 
     /// Returns each group's latest configuration that the pool service is known to have recorded. That is at least the
@@ -293,7 +293,8 @@ impl GroupHost {
     }
 
     fn schedule_retention_checks(&mut self, changed_containers: &[ContainerId]) {
-        for group in self.list_served_groups() {
+        let led_groups = self.groups.iter().filter(|(_, hosted)| hosted.group.get_leader().is_some());
+        for group in Vec::from_iter(led_groups.map(|(id, _)| *id)) {
             self.update_group(group, |group, context| group.schedule_retention_check(changed_containers, context));
         }
     }

@@ -38,3 +38,4 @@ pub use fault::InjectedFault;
 pub use host::GroupHost;
 pub use memory::MemoryBudget;
 pub use message::find_image_bytes;
+pub use replica::ImageDecoder;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::adoption::LogEnd;
 use crate::entry::{CommitHeader, LogPosition};
+use crate::state::StateFingerprint;
 use crate::transfer::ImageChunk;
 
 /// A message between the hosts of one group, or, for `Transaction`, between the leaders of two groups.
@@ -18,9 +19,9 @@ use crate::transfer::ImageChunk;
 pub(crate) enum PeerMessage {
     /// Leader to backup. A log record follows this header. Answered by `Acknowledge` once it is durable.
     /// `committed_epoch` is the last epoch of the leader's committed state, in little-endian bytes for a fixed length.
-    Append { configuration: ConfigurationId, committed_epoch: [u8; 8] },
+    Append { configuration: ConfigurationId, committed_epoch: [u8; 8], has_witness: bool },
     /// Leader to backup. Answered by `Acknowledge` at once, so that a slow disk is not mistaken for a lost message.
-    Probe { configuration: ConfigurationId, round: u64 },
+    Probe { configuration: ConfigurationId, round: u64, committed_position: LogPosition },
     /// Backup to leader, only while the configuration is open on that backup.
     Acknowledge { configuration: ConfigurationId, progress: BackupProgress },
     /// The sender accepts no configuration below `minimum_open`, and knows of `map_version`.
@@ -37,21 +38,23 @@ pub(crate) enum PeerMessage {
     Install { configuration: GroupConfiguration, chunk: ImageChunk },
     /// The progress of an install.
     InstallReply { configuration: ConfigurationId, received_bytes: u64, is_durable: bool },
-    /// The pool service has recorded this configuration, so lower ones can be removed.
-    Recorded(GroupConfiguration),
+    /// From a serving leader: `configuration` is recorded, and the logs below `first_retained` can be removed.
+    Recorded { configuration: GroupConfiguration, first_retained: ConfigurationId },
     /// Two-phase commit.
     Transaction(TransactionEnvelope),
     /// New leader, whose own log ends at `position`, to another survivor. Seals all below `configuration`. Answered by
-    /// `CompareReply`.
-    Compare { configuration: ConfigurationId, predecessor: ConfigurationId, position: LogPosition },
+    /// `CompareReply`. With `is_restart`, a log from a disk can be linked too.
+    Compare { configuration: ConfigurationId, predecessor: ConfigurationId, position: LogPosition, is_restart: bool },
     /// The end of the sender's log with its records after the leader's, or `None` if it cannot be linked.
     CompareReply { configuration: ConfigurationId, tail: Option<LogTail> },
     /// New leader to a survivor, instead of `Install`. Answered like that, or by `Sealed` if it cannot be linked.
-    Link { configuration: GroupConfiguration, predecessor: ConfigurationId, tail: LogTail },
+    Link(LinkRequest),
     /// Serving leader to its witness. Answered by `BackfillReply`.
     Backfill { configuration: ConfigurationId, chunk: ImageChunk },
     /// The progress of a backfill.
     BackfillReply { configuration: ConfigurationId, received_bytes: u64 },
+    /// The leader has ended this attempt without asking for its swap, so it will never be recorded.
+    Abandoned(ConfigurationId),
 }
 
 impl PeerMessage {
@@ -83,6 +86,17 @@ pub(crate) struct LogTail {
     pub end: LogPosition,
     /// Consecutive, up to `end`.
     pub records: Vec<Bytes>,
+}
+
+/// Makes a replica's log of `predecessor`, continued by `tail`, the start of that of `configuration`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LinkRequest {
+    pub configuration: GroupConfiguration,
+    pub predecessor: ConfigurationId,
+    pub tail: LogTail,
+    pub has_witness: bool,
+    /// Present if the logs come from disks, which another release or another history may have written.
+    pub restarted_state: Option<StateFingerprint>,
 }
 
 /// What a backup has.
@@ -185,7 +199,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [2848649613, 1688349099, 2812203287];
+        let expected = [3905466599, 1688349099, 2665749719];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (7, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 
@@ -193,7 +207,7 @@ mod tests {
     fn log_entries_keep_their_encoding_within_a_disk_format_version() {
         assert_eq!(
             (DISK_FORMAT_VERSION, compute_encoding_digest::<Entry>()),
-            (7, 2812203287),
+            (7, 2665749719),
             "the encoding of a log entry has changed: raise DISK_FORMAT_VERSION unless it is unreleased, and add a fixture"
         );
     }

@@ -189,7 +189,9 @@ impl PoolClient {
             }
             Ok(PoolReply::Containers(records)) => PoolUpdate::NewestSnapshot(NewestSnapshot::find_in(&records)),
             Ok(PoolReply::UsageRecorded(reports)) => PoolUpdate::UsageRecorded(reports),
-            Ok(PoolReply::LogPositions(positions, loss)) => PoolUpdate::LogPositions(positions, loss),
+            Ok(PoolReply::LogPositions(positions, loss, logged_epoch)) => {
+                PoolUpdate::LogPositions(positions, loss, logged_epoch)
+            }
             Ok(PoolReply::LogPositionsRecorded(reports)) if token > self.last_invalidated_token => {
                 self.position_reports.confirm_reports(&reports);
                 PoolUpdate::Nothing
@@ -207,7 +209,7 @@ impl PoolClient {
 pub(crate) enum PoolUpdate {
     Configurations(Vec<(GroupId, GroupConfiguration)>),
     NewestSnapshot(NewestSnapshot),
-    LogPositions(Vec<(GroupId, u64)>, AcceptedLoss),
+    LogPositions(Vec<(GroupId, u64)>, AcceptedLoss, Epoch),
     Retention(ContainerId),
     UsageRecorded(Vec<UsageReport>),
     Nothing,

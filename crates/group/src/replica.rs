@@ -2,7 +2,12 @@
 //!
 //! A backup applies each record on arrival, before it is committed. That is safe because a failover adopts a replica's whole
 //! log, and a backup answers only [`reads`] that no such record affects. The leader applies committed records only.
+//!
+//! An applied record cannot be undone, and a successor can replace an uncommitted one. So a leader that steps down, and any
+//! replica that is decoded, leaves the records unapplied that it does not know to be committed.
 
+mod image_decoder;
+mod kept_records;
 mod link;
 mod reads;
 mod stored_size;
@@ -17,15 +22,16 @@ use epochstore_protocol::{
     RetentionPressure, Rope, ServerInstance, Threshold, decode, define_threshold, encode,
 };
 
-use self::link::RecentRecords;
+pub use self::image_decoder::ImageDecoder;
+use self::kept_records::KeptRecords;
 use self::stored_size::StoredSize;
-use self::witness::Witness;
 use crate::HostOptions;
 use crate::adoption::LogEnd;
 use crate::context::Context;
-use crate::entry::{Entry, LogPosition, decode_prefix, split_record};
+use crate::entry::{Entry, LogPosition, Origin, decode_prefix, find_committed_position, iter_entries, split_record};
 use crate::message::{BackupProgress, PeerMessage};
-use crate::state::{FreedStripes, GroupState};
+use crate::state::GroupState;
+use crate::transfer::ImageBuffer;
 
 /// Version of the image format, which is its first byte. Version 1 lacks the length of the header. Version 3 ends the
 /// header with the fence of copies, the expired results and any lost epochs.
@@ -50,11 +56,18 @@ pub(crate) struct Replica {
     stored_id: ConfigurationId,
     /// The configuration that `configuration` was linked to. Until the next record, this is that one's log too.
     predecessor: Option<ConfigurationId>,
-    recent_records: RecentRecords,
-    /// Whether the disk has records that a leader dropped from memory when it stepped down.
-    has_dropped_records: bool,
-    /// If present, `state` has only its group and position.
-    witness: Option<Witness>,
+    /// Up to the end of the log: those that are unapplied, and those that another replica or an origin may lack.
+    records: KeptRecords,
+    /// Every replica of `configuration` is known to have the log up to here.
+    committed_position: LogPosition,
+    /// Oldest first. Empty once the configuration is known to have no witness.
+    origins: Vec<Origin>,
+    /// Whether this log comes from a disk, or is linked to such logs, and has no record of that restart yet.
+    is_restart_unlogged: bool,
+    /// The chunks that a witness has received. If present, `state` has only its group and the position before `records`.
+    witness: Option<ImageBuffer>,
+    /// Present while a witness has all chunks, and has not accepted the last one.
+    image_decoder: Option<ImageDecoder>,
     /// Kept from the first fetch of a configuration's log on, so that all chunks come from one encoding.
     sealed_images: BTreeMap<ConfigurationId, Rope>,
 }
@@ -65,6 +78,10 @@ impl Replica {
         Self {
             stored_id: configuration.id,
             configuration,
+            records: KeptRecords::new(state.position),
+            committed_position: state.position,
+            origins: Vec::new(),
+            is_restart_unlogged: false,
             state,
             durable_position: None,
             stored_size: StoredSize::default(),
@@ -72,36 +89,40 @@ impl Replica {
             probe_round: 0,
             committed_epoch: None,
             predecessor: None,
-            recent_records: RecentRecords::default(),
-            has_dropped_records: false,
             witness: None,
+            image_decoder: None,
             sealed_images: BTreeMap::new(),
         }
     }
 
     /// Restores the log of `key` from the result of [`Self::encode_image`].
     pub fn decode_image(key: ReplicaKey, image: Rope, options: &HostOptions) -> Result<Self> {
-        let replica = Self::decode_any_image(image, options)?;
+        let replica = Self::decode_any_image(image, &[], options)?;
         if replica.state.group != key.group || !replica.has_log_of(key.configuration) {
             return Err(Error::Malformed(format!("the image of {:?} was given as {key:?}", replica.get_key())));
         }
         Ok(replica)
     }
 
-    fn decode_any_image(image: Rope, options: &HostOptions) -> Result<Self> {
+    fn decode_any_image(image: Rope, later_records: &[Bytes], options: &HostOptions) -> Result<Self> {
         let ((configuration, state, records), index) = split_image(image)?;
         let mut replica = Self::new(configuration, GroupState { index: GroupIndex::decode(index)?, ..state });
-        records.iter().try_for_each(|record| replica.apply_stored_record(record, options))?;
+        records.iter().chain(later_records).try_for_each(|record| replica.replay_record(record, options))?;
+        replica.iter_unapplied_entries().try_for_each(|entry| entry.map(drop))?;
         Ok(replica)
     }
 
     pub fn recover(recovered: &RecoveredReplica, options: &HostOptions) -> Result<Self> {
-        let (key, mut replica) = (recovered.key, Self::decode_any_image(recovered.checkpoint.clone().into(), options)?);
-        recovered.records.iter().try_for_each(|record| replica.apply_stored_record(record, options))?;
+        let key = recovered.key;
+        let mut replica = Self::decode_any_image(recovered.checkpoint.clone().into(), &recovered.records, options)?;
         if replica.state.group != key.group || replica.configuration.id < key.configuration {
             return Err(Error::Malformed(format!("the image of {:?} was stored as {key:?}", replica.get_key())));
         }
-        (replica.stored_id, replica.durable_position) = (key.configuration, Some(replica.state.position));
+        (replica.stored_id, replica.durable_position) = (key.configuration, Some(replica.get_end()));
+        replica.is_restart_unlogged = true;
+        replica.reset_stored_size(recovered.checkpoint.len());
+        let index_bytes = replica.state.index.get_memory_bytes();
+        replica.stored_size.add_record(recovered.records.iter().map(Bytes::len).sum(), index_bytes);
         Ok(replica)
     }
 
@@ -117,21 +138,42 @@ impl Replica {
         self.configuration.id == configuration || self.predecessor == Some(configuration)
     }
 
-    pub fn get_log_end(&self) -> LogEnd {
-        LogEnd { position: self.state.position, last_epoch: self.state.last_epoch, is_witness: self.is_witness() }
+    /// Returns the position of the last record. A serving leader has its uncommitted records elsewhere.
+    pub fn get_end(&self) -> LogPosition {
+        self.records.get_end()
     }
 
-    /// Encodes the state, with the records that a leader has written but not yet applied.
+    pub fn get_log_end(&self) -> LogEnd {
+        LogEnd {
+            position: self.get_end(),
+            applied_position: self.state.position,
+            last_epoch: self.state.last_epoch,
+            is_restart_unlogged: self.is_restart_unlogged,
+            origins: self.is_witness().then(|| self.origins.clone()),
+        }
+    }
+
+    fn iter_unapplied_records(&self) -> impl Iterator<Item = &Bytes> {
+        self.records.iter_after(self.state.position).into_iter().flatten()
+    }
+
+    /// Yields nothing for a witness.
+    pub fn iter_unapplied_entries(&self) -> impl Iterator<Item = Result<Entry>> {
+        self.iter_unapplied_records().filter(|_| !self.is_witness()).flat_map(|record| iter_entries(record))
+    }
+
+    /// Encodes the log, with the records that a serving leader has written but not yet applied.
     pub fn encode_image(&self, unapplied_records: &[Bytes]) -> Rope {
-        if let Some(witness) = &self.witness {
-            return witness.encode_image(self.state.group, &self.configuration);
+        if let Some(incoming_image) = &self.witness {
+            return self.encode_witness_image(incoming_image.get_chunks());
         }
         let index = self.state.index.encode();
+        let mut records = Vec::from_iter(self.iter_unapplied_records().chain(unapplied_records).cloned());
         let Some(id) = self.predecessor else {
-            return join_image(&self.configuration, &self.state, unapplied_records, index);
+            return join_image(&self.configuration, &self.state, &records, index);
         };
-        let marker = encode_marker(self.state.position, &Entry::Link(self.configuration.clone()));
-        join_image(&GroupConfiguration { id, replicas: Vec::new() }, &self.state, &[marker], index)
+        records.push(encode_marker(self.get_end(), &Entry::Link(self.configuration.clone())));
+        join_image(&GroupConfiguration { id, replicas: Vec::new() }, &self.state, &records, index)
     }
 
     pub fn get_sealed_image(&mut self, configuration: ConfigurationId) -> &Rope {
@@ -142,7 +184,7 @@ impl Replica {
     /// Replaces the stored image and log in one atomic write, and returns the image.
     pub fn write_checkpoint(&mut self, unapplied_records: &[Bytes], context: &mut Context) -> Rope {
         let image = self.encode_image(unapplied_records);
-        self.write_image(image.clone(), LogPosition(self.state.position.0 + unapplied_records.len() as u64), context);
+        self.write_image(image.clone(), LogPosition(self.get_end().0 + unapplied_records.len() as u64), context);
         image
     }
 
@@ -179,43 +221,104 @@ impl Replica {
         !self.is_witness() && self.stored_size.is_image_due(index_bytes, change_bytes_min, retention_pressure)
     }
 
-    /// Applies the next record or a marker.
-    fn apply_stored_record(&mut self, record: &Bytes, options: &HostOptions) -> Result<()> {
+    /// Adds the next stored record or a marker, and applies the records that it proves to be committed.
+    fn replay_record(&mut self, record: &Bytes, options: &HostOptions) -> Result<()> {
         let (position, entries) = split_record(record)?;
-        if position != self.state.position {
-            return self.apply_record(record, options);
+        if position != self.get_end() {
+            self.add_record(record.clone())?;
+            return self.apply_records(self.committed_position, options);
         }
         match decode(entries)? {
             Entry::Link(configuration) if !self.is_witness() => self.set_linked_configuration(configuration),
-            Entry::Backfill(chunk) if self.is_witness() => _ = self.add_image_chunk(&chunk, options)?,
-            Entry::OmitState => self.witness = Some(Witness::new(position)),
+            Entry::Backfill(chunk) if self.is_witness() => _ = self.add_image_chunk(&chunk, None, options)?,
+            Entry::OmitState => self.witness = Some(ImageBuffer::default()),
+            Entry::AwaitRestart if self.is_witness() => self.is_restart_unlogged = true,
+            Entry::Origins(origins) if self.is_witness() => self.origins = origins,
             _ => return Err(Error::Malformed(format!("a log record repeats {position:?}, but is no valid marker"))),
         }
         Ok(())
     }
 
-    /// Applies the next record. After an error the state may have part of it, so the replica must be discarded.
-    ///
-    /// Each entry is dropped before the next is decoded, which lets the allocator reuse its memory while that is cached.
-    fn apply_record(&mut self, record: &Bytes, options: &HostOptions) -> Result<()> {
-        let (position, mut entries) = split_record(record)?;
-        let expected = self.state.position.get_next();
+    /// Adds the next record without applying it.
+    fn add_record(&mut self, record: Bytes) -> Result<()> {
+        let (position, expected) = (split_record(&record)?.0, self.get_end().get_next());
         if position != expected {
             return Err(Error::Malformed(format!("a log record has {position:?}, expected {expected:?}")));
         }
-        self.state.position = position;
+        self.committed_position = self.committed_position.max(find_committed_position(&record)?);
         self.forget_predecessor();
-        if let Some(witness) = &mut self.witness {
-            witness.add_record(record.clone());
-            return Ok(());
+        self.records.push_record(record);
+        Ok(())
+    }
+
+    /// Adds a record that this replica has written as the leader.
+    pub fn add_own_record(&mut self, record: Bytes, is_committed: bool) {
+        self.records.push_record(record);
+        self.is_restart_unlogged = false;
+        if is_committed {
+            (self.state.position, self.committed_position) = (self.get_end(), self.get_end());
+            self.drop_committed_records();
         }
-        while !entries.is_empty() {
-            let (entry, rest) = decode_prefix(entries)?;
-            entries = rest;
-            self.state.apply_entry(entry, options, &mut FreedStripes::default());
+    }
+
+    /// Applies the records up to `position`, unless this is a witness. After an error the replica must be discarded.
+    pub fn apply_records(&mut self, position: LogPosition, options: &HostOptions) -> Result<()> {
+        if !self.is_witness() {
+            apply_kept_records(&mut self.state, &self.records, position, options)?;
+            self.drop_committed_records();
         }
         Ok(())
     }
+
+    fn drop_committed_records(&mut self) {
+        if self.origins.is_empty() {
+            self.records.drop_records(self.committed_position.min(self.state.position));
+        }
+    }
+
+    /// Returns a copy of the state with the records up to `end`, or that of `earlier` continued by this witness.
+    pub fn continue_state(
+        &self,
+        earlier: Option<GroupState>,
+        end: LogPosition,
+        options: &HostOptions,
+    ) -> Result<GroupState> {
+        self.check_source(earlier.is_some(), end)?;
+        let mut state = earlier.unwrap_or_else(|| self.state.clone());
+        apply_kept_records(&mut state, &self.records, end, options).map(|()| state)
+    }
+
+    /// Like [`Self::continue_state`] without an earlier state, and without a copy.
+    pub fn into_state(mut self, end: LogPosition, options: &HostOptions) -> Result<GroupState> {
+        self.check_source(false, end)?;
+        apply_kept_records(&mut self.state, &self.records, end, options).map(|()| self.state)
+    }
+
+    fn check_source(&self, is_witness: bool, end: LogPosition) -> Result<()> {
+        if self.is_witness() == is_witness && self.state.position <= end {
+            return Ok(());
+        }
+        let (key, position) = (self.get_key(), self.state.position);
+        Err(Error::Malformed(format!(
+            "{key:?} has is_witness={} and a state at {position:?}; expected is_witness={is_witness} and at most {end:?}",
+            self.is_witness()
+        )))
+    }
+}
+
+/// Applies those of `records` that follow `state`, up to `end`.
+fn apply_kept_records(
+    state: &mut GroupState,
+    records: &KeptRecords,
+    end: LogPosition,
+    options: &HostOptions,
+) -> Result<()> {
+    let (position, base) = (state.position, records.get_base());
+    let later = records.iter_after(position);
+    let later =
+        later.ok_or_else(|| Error::Malformed(format!("a state at {position:?} does not reach a log from {base:?}")))?;
+    let count = usize::try_from(end.0.saturating_sub(position.0)).unwrap_or(usize::MAX);
+    later.take(count).try_for_each(|record| state.apply_record(record, options))
 }
 
 /// The duties of a backup. The caller has checked that the configuration is open.
@@ -227,29 +330,34 @@ impl Replica {
     /// After an error the replica must be discarded.
     pub fn handle_append(&mut self, record: Bytes, context: &mut Context) -> Result<()> {
         let (position, _) = split_record(&record)?;
-        if position > self.state.position.get_next() {
+        // A former leader's last records are now part of a recorded configuration's log.
+        self.apply_records(self.get_end(), &context.options)?;
+        if position > self.get_end().get_next() {
             let extra_count = (self.reordered_records.len() + 1).saturating_sub(PIPELINE_DEPTH_MAX.get_value());
             if !EXTRA_REORDERED_COUNT_MAX.is_exceeded_by(extra_count) {
                 self.reordered_records.insert(position, record);
             }
             return Ok(());
         }
-        let mut next_record = (position > self.state.position).then_some(record);
+        let mut next_record = (position > self.get_end()).then_some(record);
         while let Some(record) = next_record {
             self.append_record(record, context)?;
-            next_record = self.reordered_records.remove(&self.state.position.get_next());
+            self.is_restart_unlogged = false;
+            next_record = self.reordered_records.remove(&self.get_end().get_next());
         }
         Ok(())
     }
 
     fn append_record(&mut self, record: Bytes, context: &mut Context) -> Result<()> {
-        self.apply_record(&record, &context.options)?;
-        self.keep_record(&record, &context.options);
-        self.write_record(record, self.state.position, context);
+        self.add_record(record.clone())?;
+        self.apply_records(self.get_end(), &context.options)?;
+        self.write_record(record, self.get_end(), context);
         Ok(())
     }
 
-    pub fn handle_probe(&mut self, round: u64, context: &mut Context) {
+    pub fn handle_probe(&mut self, round: u64, committed_position: LogPosition, context: &mut Context) {
+        self.committed_position = self.committed_position.max(committed_position.min(self.get_end()));
+        self.drop_committed_records();
         self.probe_round = self.probe_round.max(round);
         self.send_acknowledgment(context);
     }
@@ -258,7 +366,7 @@ impl Replica {
         if let (Some(leader), Some(durable)) = (self.get_leader(), self.durable_position) {
             let progress = BackupProgress {
                 round: self.probe_round,
-                received: self.state.position,
+                received: self.get_end(),
                 durable,
                 usage_levels: context.usage_levels,
             };

@@ -42,6 +42,13 @@ impl ImageBuffer {
         &self.0
     }
 
+    /// Returns the whole image if `chunk` is its last one, and follows others.
+    pub fn join_last_chunk(&self, chunk: &ImageChunk) -> Option<Rope> {
+        let is_last =
+            chunk.offset == self.get_received_bytes() && chunk.offset + chunk.bytes.len() as u64 >= chunk.total_bytes;
+        (is_last && !self.0.is_empty()).then(|| self.0.iter().chain([chunk]).map(|chunk| chunk.bytes.clone()).collect())
+    }
+
     pub fn add_chunk(&mut self, chunk: &ImageChunk) -> TransferStep {
         if chunk.offset != self.get_received_bytes() || chunk.bytes.is_empty() {
             return TransferStep::Ignored;

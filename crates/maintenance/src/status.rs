@@ -104,7 +104,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     context
         .read_group(group, |view| {
             (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
-            status.unverified_holder_count += u32::from(view.has_witness);
+            status.unverified_holder_count += view.witness_count;
             status.last_lost_container = view.last_lost_container;
             let policy = led_group.update_policy(&placement, view);
             for (container, list @ &HolderList { ref holders, parity_count, stripe_count }) in

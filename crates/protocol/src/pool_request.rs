@@ -494,8 +494,9 @@ pub enum PoolReply {
     UsageRecorded(Vec<UsageReport>),
     /// The reports of the request.
     LogPositionsRecorded(Vec<LogPositionReport>),
-    /// The highest reported log position of each group, or 0, in request order, and the last accepted loss.
-    LogPositions(Vec<(GroupId, u64)>, AcceptedLoss),
+    /// The highest reported log position of each group, or 0, in request order, the last accepted loss, and the highest
+    /// epoch of any snapshot that every group had logged, even if it is deleted.
+    LogPositions(Vec<(GroupId, u64)>, AcceptedLoss, Epoch),
     /// The times.
     Times(PoolTimes),
     /// The current map, and every set of servers that can still renew access leases.

@@ -343,6 +343,7 @@ impl GroupDriver {
                 // The host asks again if the map does not arrive.
                 tokio::spawn(async move { view.catch_up(version).await });
             }
+            Action::DecodeImage(decoder) => drop(tokio::task::spawn_blocking(move || decoder.decode_image())),
             Action::RaisePoolTime(time) => self.context.view.node.raise_time(time),
             Action::StripesFreed { scope, stripes } => self.context.maintenance.handle_stripes_freed(scope, stripes),
             Action::GroupChanged(group) => {

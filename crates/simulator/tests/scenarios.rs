@@ -84,6 +84,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "relocation",
     "repair blocked",
     "repair order deferred",
+    "restarted replicas linked",
     "rollback",
     "run rolled back",
     "slow server recovered",
@@ -93,6 +94,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "stripe rewritten narrower",
     "survivors linked",
     "too few survivors to link",
+    "two survivors linked",
     "witness backfilled",
 ];
 

@@ -8,8 +8,9 @@
 
 **Fix.** A leader remembers the highest snapshot that it has seen while it waits. If the log that it adopts ends below that, it refuses the gap, as after an accepted loss.
 
-**Open.** If the snapshot is deleted before the leader's attempt has seen it, nothing shows that the disks are old. That is a case of
-[old disks that lack only unreported writes](old-index-replicas.md). A lease is no evidence, because its epoch need not be logged in every group. Nor can a reader refuse
-every gap, because a commit that spans a plain restart has its epoch in one. A durable maximum of all snapshots' epochs in the pool service would close it, and was not built.
+That missed a snapshot that was deleted before the attempt began. The pool service therefore keeps the highest epoch of all snapshots that every group had logged, and returns it with
+the log positions. A lease is no evidence, because its epoch need not be logged in every group. Nor can a reader refuse every gap, because a commit that spans a plain restart has its epoch in one.
 
-**Tests.** `a_snapshot_whose_deletion_accepts_old_disks_becomes_unreadable`, and the expected failure `a_snapshot_that_is_deleted_before_old_disks_start_becomes_unreadable`.
+**Cost.** One number in the pool service's snapshots and in a reply. Snapshots that an earlier release has deleted do not count.
+
+**Tests.** `a_snapshot_whose_deletion_accepts_old_disks_becomes_unreadable`, and `a_snapshot_that_is_deleted_before_old_disks_start_becomes_unreadable`.

@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    AcceptedLoss, ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_COUNT_MIN, ReplicaKey,
-    ServerInstance, UsageReport,
+    AcceptedLoss, ConfigurationId, ContainerId, Epoch, GroupConfiguration, GroupId, MapVersion, PARITY_COUNT_MIN,
+    ReplicaKey, ServerInstance, UsageReport,
 };
 
 use self::requests::HeldInput;
@@ -24,6 +24,7 @@ use crate::decoded_replica::DecodedReplica;
 use crate::entry::LogPosition;
 use crate::leader::Leader;
 use crate::message::PeerMessage;
+use crate::replica::Replica;
 use crate::timer::{Backoff, find_earliest};
 use crate::transfer::ImageBuffer;
 
@@ -47,6 +48,8 @@ pub(crate) struct Group {
     known_map_version: MapVersion,
     /// The latest configuration that the pool service is known to have recorded.
     recorded: Option<GroupConfiguration>,
+    /// A serving leader has announced that the group needs no log of a lower configuration.
+    first_retained: ConfigurationId,
     held_inputs: VecDeque<HeldInput>,
     cleanup: Option<Backoff>,
     is_acknowledgment_due: bool,
@@ -70,6 +73,7 @@ impl Group {
             minimum_open: ConfigurationId::default(),
             known_map_version: MapVersion(0),
             recorded: None,
+            first_retained: ConfigurationId::default(),
             held_inputs: VecDeque::new(),
             cleanup: None,
             is_acknowledgment_due: false,
@@ -127,7 +131,7 @@ impl Group {
         self.release_held_inputs(context);
     }
 
-    /// Learns that the pool service has recorded `recorded`, which makes all lower configurations obsolete.
+    /// Learns that the pool service has recorded `recorded`, which seals all lower configurations.
     pub fn handle_recorded(&mut self, recorded: GroupConfiguration, context: &mut Context) {
         if self.recorded.as_ref().is_some_and(|known| known.id >= recorded.id) {
             return;
@@ -136,13 +140,33 @@ impl Group {
         self.recorded = Some(recorded);
         self.seal_below(recorded_id, context);
         self.update_role(context);
-        let current = self.replicas.split_off(&recorded_id);
-        let obsolete = std::mem::replace(&mut self.replicas, current).into_values();
-        let obsolete = obsolete.map(|replica| replica.get_stored_key().configuration);
+        self.remove_obsolete_replicas(context);
+        self.release_held_inputs(context);
+    }
+
+    /// Removes the replicas below the recorded configuration, except for states that its witnesses may need as an origin.
+    fn remove_obsolete_replicas(&mut self, context: &mut Context) {
+        let Some(recorded_id) = self.recorded.as_ref().map(|recorded| recorded.id) else { return };
+        let has_state =
+            self.get_leader().is_some() || self.replicas.get(&recorded_id).is_some_and(|own| !own.is_witness());
+        let is_obsolete = |id: &ConfigurationId, replica: &mut Replica| {
+            has_state || replica.is_witness() || *id < self.first_retained
+        };
+        let obsolete = self.replicas.extract_if(..recorded_id, is_obsolete);
+        let obsolete = obsolete.map(|(_, replica)| replica.get_stored_key().configuration);
         for configuration in obsolete.chain(self.undecodable_replicas.extract_if(.., |id| *id < recorded_id)) {
             context.remove_replica(ReplicaKey { group: self.id, configuration });
         }
-        self.release_held_inputs(context);
+    }
+
+    /// Removes the image of an attempt that will never be recorded. A linked log is still its predecessor's.
+    fn remove_abandoned_replica(&mut self, configuration: ConfigurationId, context: &mut Context) {
+        let key = ReplicaKey { group: self.id, configuration };
+        if self.replicas.get(&configuration).is_some_and(|replica| replica.get_stored_key() == key) {
+            context.count_rare_event("image of an abandoned attempt removed");
+            self.replicas.remove(&configuration);
+            context.remove_replica(key);
+        }
     }
 
     pub fn handle_newest_snapshot(&mut self, snapshot: &NewestSnapshot, context: &mut Context) {
@@ -151,9 +175,15 @@ impl Group {
         }
     }
 
-    pub fn handle_reported_position(&mut self, position: u64, loss: &AcceptedLoss, context: &mut Context) {
+    pub fn handle_reported_position(
+        &mut self,
+        position: u64,
+        loss: &AcceptedLoss,
+        logged_epoch: Epoch,
+        context: &mut Context,
+    ) {
         if let Role::Activating(activation) = &mut self.role {
-            activation.handle_reported_position(LogPosition(position), loss, &mut self.replicas, context);
+            activation.handle_reported_position(LogPosition(position), loss, logged_epoch, &mut self.replicas, context);
         }
     }
 
@@ -232,7 +262,13 @@ impl Group {
 
     pub fn flush(&mut self, context: &mut Context) {
         if let Role::Serving(leader) = &mut self.role {
+            let was_ready = leader.is_ready();
             leader.flush(context);
+            if !was_ready && leader.is_ready() {
+                context.actions.push_back(Action::GroupChanged(self.id));
+                self.release_held_inputs(context);
+                return self.flush(context);
+            }
         }
         if let Some(replica) = self.replicas.get_mut(&self.minimum_open)
             && matches!(self.role, Role::Passive)
@@ -298,7 +334,9 @@ impl Group {
                 context.actions.push_back(Action::GroupChanged(self.id));
                 Role::Passive
             }
-            Role::Activating(activation) if activation.configuration.id < self.minimum_open => Role::Passive,
+            Role::Activating(activation) if activation.configuration.id < self.minimum_open => {
+                self.abandon_activation(&activation, context)
+            }
             Role::Activating(activation) if activation.predecessor != self.recorded => {
                 self.finish_activation(&activation, context)
             }
@@ -338,23 +376,28 @@ impl Group {
         if self.recorded.as_ref() == Some(configuration)
             && let Some(replica) = self.replicas.remove(&configuration.id)
         {
-            let old_replicas = activation.predecessor.iter().flat_map(|predecessor| &predecessor.replicas);
-            let mut servers: Vec<_> = old_replicas.chain(&configuration.replicas).map(|old| old.server).collect();
-            servers.sort_unstable();
-            servers.dedup();
-            for server in servers {
-                if server != context.options.instance.server && context.get_reachable_instance(server).is_some() {
-                    context.send_message(server, self.id, &PeerMessage::Recorded(configuration.clone()));
-                }
-            }
             tracing::debug!(group = %self.id, ?configuration, "serving");
             context.actions.push_back(Action::GroupChanged(self.id));
-            return Role::Serving(Box::new(Leader::new(replica, activation.witness, context)));
+            let leader = Leader::new(replica, activation.witnesses.clone(), activation.restart_epoch, context);
+            let old_replicas = activation.predecessor.iter().flat_map(|predecessor| &predecessor.replicas);
+            leader.announce_configuration(old_replicas.map(|old| old.server), context);
+            return Role::Serving(Box::new(leader));
         }
         if activation.predecessor.is_some() {
             context.count_rare_event("failover started from a replaced configuration");
         }
         self.seal_below(get_successor(configuration.id), context);
+        self.abandon_activation(activation, context)
+    }
+
+    fn abandon_activation(&mut self, activation: &Activation, context: &mut Context) -> Role {
+        if activation.is_installing() {
+            let GroupConfiguration { id, replicas } = &activation.configuration;
+            self.remove_abandoned_replica(*id, context);
+            for backup in replicas.iter().skip(1) {
+                context.send_message(backup.server, self.id, &PeerMessage::Abandoned(*id));
+            }
+        }
         Role::Passive
     }
 }

@@ -10,7 +10,7 @@ use super::{Group, Role, get_successor};
 use crate::activation::find_log;
 use crate::context::Context;
 use crate::entry::LogPosition;
-use crate::message::{ALL_BYTES_RECEIVED, LogTail, PeerMessage};
+use crate::message::{ALL_BYTES_RECEIVED, LinkRequest, PeerMessage};
 use crate::replica::Replica;
 use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
 
@@ -24,7 +24,7 @@ impl Group {
         context: &mut Context,
     ) -> Result<()> {
         match (message, &mut self.role) {
-            (PeerMessage::Append { configuration, committed_epoch }, _) => {
+            (PeerMessage::Append { configuration, committed_epoch, has_witness }, _) => {
                 // Only a serving leader appends. `Recorded` may have been lost, and `pool recover` relies on the backups.
                 if self.recorded.as_ref().is_none_or(|recorded| recorded.id < configuration)
                     && let Some(replica) = self.replicas.get(&configuration)
@@ -33,19 +33,25 @@ impl Group {
                 }
                 if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
                     replica.record_committed_epoch(Epoch(u64::from_le_bytes(committed_epoch)));
+                    if !has_witness {
+                        replica.forget_origins();
+                    }
                     replica
                         .handle_append(trailer, context)
                         .inspect_err(|_| self.discard_replica(sender, configuration, context))?;
                 }
             }
-            (PeerMessage::Probe { configuration, round }, _) => {
+            (PeerMessage::Probe { configuration, round, committed_position }, _) => {
                 if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
-                    replica.handle_probe(round, context);
+                    replica.handle_probe(round, committed_position, context);
                 }
             }
             (PeerMessage::Transaction(envelope), _) => self.submit_input(Input::Transaction(envelope), context),
             (PeerMessage::Sealed { minimum_open, map_version }, _) => {
                 self.handle_seal(minimum_open, map_version, context);
+                if let Some(leader) = self.get_leader() {
+                    context.send_message(sender.server, self.id, &leader.create_recorded_message());
+                }
             }
             (PeerMessage::Seal { configuration, map_version }, _) => {
                 self.handle_seal(get_successor(configuration), map_version, context);
@@ -57,7 +63,21 @@ impl Group {
             (PeerMessage::Install { configuration, chunk }, _) => {
                 self.handle_install(sender, &configuration, &chunk, context)?;
             }
-            (PeerMessage::Recorded(configuration), _) => self.handle_recorded(configuration, context),
+            (PeerMessage::Recorded { configuration, first_retained }, _) => {
+                if let Some(replica) =
+                    self.replicas.get_mut(&configuration.id).filter(|_| first_retained == configuration.id)
+                {
+                    replica.forget_origins();
+                }
+                self.first_retained = self.first_retained.max(first_retained);
+                self.handle_recorded(configuration, context);
+                self.remove_obsolete_replicas(context);
+            }
+            (PeerMessage::Abandoned(configuration), _) => {
+                // The seal keeps a delayed install from creating the replica again.
+                self.handle_seal(get_successor(configuration), configuration.map_version, context);
+                self.remove_abandoned_replica(configuration, context);
+            }
             (PeerMessage::Acknowledge { configuration, progress }, Role::Serving(leader))
                 if configuration == self.minimum_open =>
             {
@@ -74,8 +94,8 @@ impl Group {
             {
                 activation.handle_install_progress(sender, received_bytes, is_durable, context);
             }
-            (PeerMessage::Compare { configuration, predecessor, position }, _) => {
-                self.handle_compare(sender, configuration, predecessor, position, context);
+            (PeerMessage::Compare { configuration, predecessor, position, is_restart }, _) => {
+                self.handle_compare(sender, configuration, predecessor, position, is_restart, context);
             }
             (PeerMessage::CompareReply { configuration, tail }, Role::Activating(activation))
                 if configuration == self.minimum_open =>
@@ -85,8 +105,9 @@ impl Group {
                     self.discard_replica(context.options.instance, predecessor, context);
                 })?;
             }
-            (PeerMessage::Link { configuration, predecessor, tail }, _) => {
-                self.handle_link(sender, configuration, predecessor, tail, context)
+            (PeerMessage::Link(request), _) => {
+                let predecessor = request.predecessor;
+                self.handle_link(sender, request, context)
                     .inspect_err(|_| self.discard_replica(sender, predecessor, context))?;
             }
             (PeerMessage::Backfill { configuration, chunk }, _) => {
@@ -96,6 +117,7 @@ impl Group {
                         .inspect_err(|_| self.discard_replica(sender, configuration, context))?;
                     let reply = PeerMessage::BackfillReply { configuration, received_bytes };
                     context.send_message(sender.server, self.id, &reply);
+                    self.remove_obsolete_replicas(context);
                 }
             }
             (PeerMessage::BackfillReply { configuration, received_bytes }, Role::Serving(leader))
@@ -145,13 +167,14 @@ impl Group {
         configuration: ConfigurationId,
         predecessor: ConfigurationId,
         position: LogPosition,
+        is_restart: bool,
         context: &mut Context,
     ) {
         self.handle_seal(configuration, configuration.map_version, context);
         if configuration < self.minimum_open {
             return self.send_sealed(sender.server, context);
         }
-        let replica = self.replicas.get(&predecessor).filter(|replica| replica.is_linkable(context.options.instance));
+        let replica = self.replicas.get(&predecessor).filter(|replica| replica.is_linkable(is_restart));
         let tail = replica.and_then(|replica| replica.get_tail(position));
         context.send_message(sender.server, self.id, &PeerMessage::CompareReply { configuration, tail });
     }
@@ -160,29 +183,33 @@ impl Group {
     fn handle_link(
         &mut self,
         sender: ServerInstance,
-        configuration: GroupConfiguration,
-        predecessor: ConfigurationId,
-        tail: LogTail,
+        LinkRequest { configuration, predecessor, tail, has_witness, restarted_state }: LinkRequest,
         context: &mut Context,
     ) -> Result<()> {
-        let (id, own_instance) = (configuration.id, context.options.instance);
+        let (id, is_restart) = (configuration.id, restarted_state.is_some());
         if predecessor >= id || !self.admit_configuration(sender, &configuration, context) {
             return Ok(());
         }
         if id == self.minimum_open && !self.replicas.contains_key(&id) {
-            if let Some(replica) =
-                self.replicas.get_mut(&predecessor).filter(|replica| replica.is_linkable(own_instance))
+            if let Some(replica) = self.replicas.get_mut(&predecessor).filter(|replica| replica.is_linkable(is_restart))
             {
                 replica.extend_log(tail.records, context)?;
+                if is_restart {
+                    replica.apply_records(tail.end, &context.options)?;
+                }
             }
-            let is_equal = |replica: &Replica| replica.is_linkable(own_instance) && replica.state.position == tail.end;
+            let is_equal = |replica: &Replica| {
+                replica.is_linkable(is_restart)
+                    && replica.get_end() == tail.end
+                    && restarted_state.is_none_or(|expected| expected == replica.state.compute_fingerprint())
+            };
             let Some((_, mut replica)) =
                 self.replicas.extract_if(predecessor..=predecessor, |_, replica| is_equal(replica)).next()
             else {
                 self.refuse_open_configuration(sender, context);
                 return Ok(());
             };
-            replica.link_configuration(configuration, context);
+            replica.link_configuration(configuration, has_witness, is_restart, context);
             self.replicas.insert(id, replica);
             self.update_role(context);
         }
@@ -256,7 +283,7 @@ impl Group {
                 self.incoming_image = None;
                 let key = ReplicaKey { group: self.id, configuration: id };
                 let mut replica = Replica::decode_image(key, image.clone(), &context.options)?;
-                replica.write_image(image, replica.state.position, context);
+                replica.write_image(image, replica.get_end(), context);
                 self.replicas.insert(id, replica);
                 self.update_role(context);
             }

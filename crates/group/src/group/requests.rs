@@ -81,13 +81,13 @@ impl Group {
         };
         let may_serve_soon = match &mut self.role {
             _ if is_sender_newer => true,
-            Role::Serving(leader) => {
+            Role::Serving(leader) if leader.is_ready() => {
                 return match held.input {
                     Input::Request { token, request } => leader.handle_request(token, request, context),
                     Input::Transaction(envelope) => leader.handle_transaction(envelope, context),
                 };
             }
-            Role::Activating(_) => true,
+            Role::Activating(_) | Role::Serving(_) => true,
             Role::Passive => self.known_map_version > map_version,
         };
         if may_serve_soon && self.held_inputs.len() < HELD_INPUT_COUNT_MAX {
@@ -109,6 +109,7 @@ impl Group {
         let replicas = context.list_replicas(self.id);
         match &self.role {
             Role::Activating(activation) => activation.describe_wait(),
+            Role::Serving(leader) if !leader.is_ready() => "waiting for its replicas to log their restart".to_owned(),
             _ if self.known_map_version > map_version => {
                 format!("server {server} is waiting for map_version={}", self.known_map_version)
             }

@@ -1,8 +1,9 @@
-//! Sends the index to a witness while the group serves.
+//! Sends the index to the witnesses, one after another, while the group serves.
 //!
 //! The transfer competes with clients for both links and the witness's disk, and the part of the index that is not
-//! archived stalls both hosts while it is encoded and decoded. It therefore waits for an interval without records, so
-//! that it normally falls after the checkpoint in which a server failed.
+//! archived stalls this host while it is encoded. It therefore waits for an interval without records, so
+//! that it normally falls after the checkpoint in which a server failed. While only two replicas have the index, it
+//! waits for one such interval, in which the requests that the failover has delayed are answered.
 
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use epochstore_protocol::{Epoch, Rope, ServerInstance};
 use super::{Leader, Waiter};
 use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
+use crate::group::REPLICA_COUNT_MIN;
 use crate::message::{ALL_BYTES_RECEIVED, PeerMessage};
+use crate::replica::Replica;
 use crate::timer::Backoff;
 use crate::transfer::ImageChunk;
 
@@ -25,6 +28,8 @@ const UNSYNCHRONIZED_CHUNK_COUNT_MAX: u64 = 4;
 
 pub(super) struct Backfill {
     witness: ServerInstance,
+    /// They get the same image afterwards.
+    later_witnesses: Vec<ServerInstance>,
     step: Step,
 }
 
@@ -48,8 +53,15 @@ enum Step {
 }
 
 impl Backfill {
-    pub fn new(witness: ServerInstance, position: LogPosition, context: &Context) -> Self {
-        Self { witness, step: Step::begin_wait(position, 1, context) }
+    /// Returns `None` without `witnesses`.
+    pub fn plan_transfer(mut witnesses: Vec<ServerInstance>, replica: &Replica, context: &Context) -> Option<Self> {
+        let is_urgent = replica.configuration.replicas.len() < REPLICA_COUNT_MIN + witnesses.len();
+        let step = Step::begin_wait(replica.state.position, if is_urgent { IDLE_INTERVAL_COUNT } else { 1 }, context);
+        Some(Self { witness: witnesses.pop()?, later_witnesses: witnesses, step })
+    }
+
+    pub fn count_witnesses(&self) -> u32 {
+        self.later_witnesses.len() as u32 + 1
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -111,17 +123,28 @@ impl Leader {
 
     /// Continues once the chunks so far are durable.
     pub(super) fn resume_backfill(&mut self, context: &mut Context) {
-        let Some(Backfill { witness, step: Step::Synchronize { image, offset } }) = self.backfill.take() else {
+        let Some(Backfill { witness, mut later_witnesses, step: Step::Synchronize { image, offset } }) =
+            self.backfill.take()
+        else {
             unreachable!("only this waiter ends the step that logged it");
         };
-        if offset != ALL_BYTES_RECEIVED {
-            self.backfill = Some(Backfill { witness, step: Step::begin_chunk(image, offset, context) });
-            self.send_backfill_chunk(context);
+        let next_chunk = match offset {
+            ALL_BYTES_RECEIVED => later_witnesses.pop().map(|witness| (witness, 0)),
+            offset => Some((witness, offset)),
+        };
+        if let Some((witness, offset)) = next_chunk {
+            self.backfill =
+                Some(Backfill { witness, later_witnesses, step: Step::begin_chunk(image, offset, context) });
+            return self.send_backfill_chunk(context);
         }
+        let former_servers =
+            Vec::from_iter(self.replica.get_origins().iter().flat_map(|origin| origin.servers.clone()));
+        self.replica.forget_origins();
+        self.announce_configuration(former_servers, context);
     }
 
     fn send_backfill_chunk(&self, context: &mut Context) {
-        if let Some(Backfill { witness, step: Step::Send { image, offset, .. } }) = &self.backfill {
+        if let Some(Backfill { witness, step: Step::Send { image, offset, .. }, .. }) = &self.backfill {
             let chunk = ImageChunk::new(image, *offset, context.options.transfer_chunk_bytes);
             let message = PeerMessage::Backfill { configuration: self.replica.configuration.id, chunk };
             context.send_message(witness.server, self.group, &message);

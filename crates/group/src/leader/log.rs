@@ -14,7 +14,6 @@ use epochstore_protocol::{
 };
 
 use super::Waiter;
-use crate::HostOptions;
 use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
 use crate::message::{BackupProgress, PeerMessage};
@@ -25,6 +24,9 @@ use crate::timer::find_earliest;
 const BATCH_BYTES_MAX: Threshold<usize> = define_threshold!(1 << 20, 64..=1024);
 /// Initial capacity of a batch, which fits a few commits.
 const BATCH_BYTES_INITIAL: usize = 512;
+/// A backup keeps the records that it does not know to be committed. If they have this size when the log becomes idle,
+/// a probe tells it.
+const UNANNOUNCED_BYTES_MAX: Threshold<usize> = define_threshold!(1 << 20, 64..=1024);
 /// With this many uncommitted bytes, or requests that wait for a probe, new requests are refused.
 const PENDING_BYTES_MAX: usize = 32 << 20;
 const CONFIRMATION_COUNT_MAX: usize = 1 << 16;
@@ -51,6 +53,8 @@ pub(super) struct ReplicatedLog {
     /// Sent, but not yet committed.
     batches: VecDeque<LogBatch>,
     pending_bytes: usize,
+    /// The size of the records that have committed since the last one was begun.
+    unannounced_bytes: usize,
     /// The estimated memory of the updates in `open_entries` and `batches`.
     update_memory_bytes: usize,
     /// The last probe round that was sent.
@@ -71,7 +75,7 @@ struct Backup {
 }
 
 pub(super) struct LogBatch {
-    pub position: LogPosition,
+    position: LogPosition,
     pub entries: Vec<(Entry, Waiter)>,
     message: Bytes,
     send_time: Duration,
@@ -107,6 +111,7 @@ impl ReplicatedLog {
             header_bytes: encode_into(&create_append_header(replica), Vec::new()).len(),
             batches: VecDeque::new(),
             pending_bytes: 0,
+            unannounced_bytes: 0,
             update_memory_bytes: 0,
             round: 0,
             last_timeout: Duration::ZERO,
@@ -149,6 +154,10 @@ impl ReplicatedLog {
         if buffer.is_empty() {
             buffer.reserve(BATCH_BYTES_INITIAL);
             buffer = encode_into(&(create_append_header(replica), self.last_position.get_next()), buffer);
+            if !self.batches.is_empty() {
+                buffer = encode_into(&Entry::Uncommitted(self.batches.len() as u64), buffer);
+            }
+            self.unannounced_bytes = 0;
         }
         let entry_offset = buffer.len();
         self.open_buffer = encode_into(&entry, buffer);
@@ -177,8 +186,11 @@ impl ReplicatedLog {
         if !self.open_entries.is_empty() && !PIPELINE_DEPTH_MAX.is_reached_by(self.batches.len()) {
             self.send_batch(replica, context);
         }
-        if self.confirmations.back().is_some_and(|confirmation| confirmation.round > self.round) {
-            self.round += 1;
+        let is_announcement_due =
+            self.batches.is_empty() && UNANNOUNCED_BYTES_MAX.is_reached_by(self.unannounced_bytes);
+        if is_announcement_due || self.confirmations.back().is_some_and(|confirmation| confirmation.round > self.round)
+        {
+            (self.round, self.unannounced_bytes) = (self.round + 1, 0);
             for backup in &self.backups {
                 self.send_probe(backup.instance.server, context);
             }
@@ -209,7 +221,8 @@ impl ReplicatedLog {
     }
 
     fn send_probe(&self, server: ServerId, context: &mut Context) {
-        let probe = PeerMessage::Probe { configuration: self.configuration, round: self.round };
+        let committed_position = LogPosition(self.last_position.0 - self.batches.len() as u64);
+        let probe = PeerMessage::Probe { configuration: self.configuration, round: self.round, committed_position };
         context.send_message(server, self.group, &probe);
     }
 
@@ -256,11 +269,15 @@ impl ReplicatedLog {
         }
     }
 
-    /// Returns the oldest record if it is durable on every backup, and on this host up to `durable_position`.
-    pub fn take_committed_batch(&mut self, durable_position: Option<LogPosition>) -> Option<LogBatch> {
-        let committed = self.backups.iter().map(|backup| backup.progress.durable).fold(durable_position?, Ord::min);
+    /// Moves the oldest record to `replica` if it is durable on all replicas, and returns its entries to be applied.
+    pub fn take_committed_batch(&mut self, replica: &mut Replica) -> Option<LogBatch> {
+        let backups = self.backups.iter().map(|backup| backup.progress.durable);
+        let committed = backups.fold(replica.durable_position?, Ord::min);
         let batch = self.batches.pop_front_if(|batch| batch.position <= committed)?;
+        replica.add_own_record(batch.message.slice(self.header_bytes..), true);
+        assert_eq!(batch.position, replica.state.position, "records commit in order");
         self.pending_bytes -= batch.message.len();
+        self.unannounced_bytes += batch.message.len();
         self.update_memory_bytes -= batch.entries.iter().map(|(entry, _)| estimate_update_bytes(entry)).sum::<usize>();
         Some(batch)
     }
@@ -315,12 +332,11 @@ impl ReplicatedLog {
     }
 
     /// Leaves the uncommitted records to `replica`, and returns all waiters.
-    pub fn end_log(self, replica: &mut Replica, options: &HostOptions) -> Vec<Waiter> {
+    pub fn end_log(self, replica: &mut Replica) -> Vec<Waiter> {
         let mut waiters = Vec::new();
         for batch in self.batches {
-            let (entries, batch_waiters): (Vec<_>, Vec<_>) = batch.entries.into_iter().unzip();
-            replica.add_uncommitted_record(&batch.message.slice(self.header_bytes..), entries, options);
-            waiters.extend(batch_waiters);
+            replica.add_own_record(batch.message.slice(self.header_bytes..), false);
+            waiters.extend(batch.entries.into_iter().map(|(_, waiter)| waiter));
         }
         waiters.extend(self.open_entries.into_iter().map(|(_, waiter)| waiter));
         waiters.extend(self.confirmations.into_iter().map(|confirmation| confirmation.waiter));
@@ -332,6 +348,7 @@ fn create_append_header(replica: &Replica) -> PeerMessage {
     PeerMessage::Append {
         configuration: replica.configuration.id,
         committed_epoch: replica.state.last_epoch.0.to_le_bytes(),
+        has_witness: !replica.get_origins().is_empty(),
     }
 }
 

@@ -18,11 +18,12 @@ mod restart_gaps;
 mod retention;
 mod time_limits;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CommitId, ContainerId, Epoch, Error, GroupConfiguration, GroupId, GroupReply, GroupRequest, Result, ServerInstance,
-    StripeScope,
+    CommitId, ContainerId, Epoch, Error, GroupConfiguration, GroupId, GroupReply, GroupRequest, Result, ServerId,
+    ServerInstance, StripeScope,
 };
 
 use self::admission::Allowances;
@@ -76,7 +77,7 @@ pub(crate) struct Leader {
     last_change_time: Duration,
     expiry: ExpirySchedule,
     retention: RetentionSchedule,
-    /// Present until the witness, if any, has the index durably.
+    /// Present until all witnesses have the index durably.
     backfill: Option<Backfill>,
 }
 
@@ -130,12 +131,20 @@ enum Waiter {
 }
 
 impl Leader {
-    /// Starts to serve. `replica` is installed on all replicas of its recorded configuration but `witness`.
-    pub fn new(mut replica: Replica, witness: Option<ServerInstance>, context: &mut Context) -> Self {
+    /// Starts to serve. `replica` is installed on all replicas of its recorded configuration but `witnesses`.
+    pub fn new(
+        mut replica: Replica,
+        witnesses: Vec<ServerInstance>,
+        restart_epoch: Option<Epoch>,
+        context: &mut Context,
+    ) -> Self {
         assert!(!replica.is_witness() && replica.durable_position.is_some(), "a leader has its whole state durably");
         replica.forget_predecessor();
+        replica
+            .apply_records(replica.get_end(), &context.options)
+            .expect("unapplied records were encoded or decoded here");
         let mut leader = Self {
-            backfill: witness.map(|witness| Backfill::new(witness, replica.state.position, context)),
+            backfill: Backfill::plan_transfer(witnesses, &replica, context),
             group: replica.state.group,
             log: ReplicatedLog::new(&replica),
             members: replica.state.members.clone(),
@@ -153,6 +162,11 @@ impl Leader {
             expiry: ExpirySchedule::default(),
             retention: RetentionSchedule::default(),
         };
+        if leader.replica.is_restart_unlogged() {
+            let epoch =
+                restart_epoch.expect("restarted replicas are adopted after their reported position has arrived");
+            leader.append_entry(Entry::Restart(epoch), Waiter::Nothing, context);
+        }
         leader.log_members(context);
         leader.resume_decisions(context);
         leader.resume_intents(context);
@@ -167,6 +181,29 @@ impl Leader {
         &self.replica.configuration
     }
 
+    /// Returns the message that tells other hosts which logs they can remove.
+    pub fn create_recorded_message(&self) -> PeerMessage {
+        let (configuration, first_retained) = (self.get_configuration().clone(), self.replica.get_first_retained_id());
+        PeerMessage::Recorded { configuration, first_retained }
+    }
+
+    /// Sends that message to the replicas of this configuration and of its origins, and to `other_servers`.
+    pub fn announce_configuration(&self, other_servers: impl IntoIterator<Item = ServerId>, context: &mut Context) {
+        let mut servers = BTreeSet::from_iter(other_servers);
+        servers.extend(self.get_configuration().replicas.iter().map(|replica| replica.server));
+        servers.extend(self.replica.get_origins().iter().flat_map(|origin| &origin.servers));
+        for server in servers {
+            if server != context.options.instance.server && context.get_reachable_instance(server).is_some() {
+                context.send_message(server, self.group, &self.create_recorded_message());
+            }
+        }
+    }
+
+    /// Returns whether the state has the gap of the last restart, without which no request may be answered.
+    pub fn is_ready(&self) -> bool {
+        !self.replica.is_restart_unlogged()
+    }
+
     pub fn get_committed_position(&self) -> LogPosition {
         self.replica.state.position
     }
@@ -179,6 +216,7 @@ impl Leader {
             members: &state.members,
             are_members_current: self.pending_member_change_count == 0,
             has_witness: self.backfill.is_some(),
+            witness_count: self.backfill.as_ref().map_or(0, Backfill::count_witnesses),
             expiry_fence: state.outcomes.get_fence(),
             last_epoch: state.last_epoch,
             last_lost_container: state.last_lost_container,
@@ -336,7 +374,7 @@ impl Leader {
         let lagging = format_servers(log.list_lagging_servers());
         let reason = format!("its replicas are being reconfigured; it was waiting for servers [{lagging}]");
         let in_doubt = Error::OutcomeUnknown(format!("group {group} may have logged the update, but {reason}"));
-        let waiters = log.end_log(&mut replica, &context.options).into_iter().chain(participant.into_waiters());
+        let waiters = log.end_log(&mut replica).into_iter().chain(participant.into_waiters());
         let waiters = waiters.chain(deferred_entries.into_iter().map(|deferred| deferred.waiter));
         for waiter in waiters.chain(coordinator.into_waiters()) {
             let error = match waiter {
@@ -371,9 +409,7 @@ impl Leader {
 
     fn apply_committed_records(&mut self, context: &mut Context) {
         let mut freed = FreedStripes::default();
-        while let Some(batch) = self.log.take_committed_batch(self.replica.durable_position) {
-            assert_eq!(batch.position, self.replica.state.position.get_next(), "records commit in order");
-            self.replica.state.position = batch.position;
+        while let Some(batch) = self.log.take_committed_batch(&mut self.replica) {
             for (entry, waiter) in batch.entries {
                 self.observe_entry(&entry, context);
                 self.apply_or_defer(entry, waiter, &mut freed, context);

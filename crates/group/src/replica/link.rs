@@ -3,29 +3,23 @@
 //! The logs of one configuration are prefixes of one sequence, so the survivors first exchange the few records in which
 //! they differ. Each then appends a marker. Until its next record, which proves that the new configuration was recorded,
 //! the log also remains that of the predecessor, which a competing failover may need.
-
-use std::collections::VecDeque;
+//!
+//! While the new configuration has witnesses, the predecessor is an [`Origin`]. A linked replica then keeps every record
+//! that an origin's log may lack, for the witnesses of this link and of the next.
 
 use bytes::Bytes;
-use epochstore_protocol::{GroupConfiguration, Result, ServerInstance, Threshold, define_threshold};
+use epochstore_protocol::{ConfigurationId, GroupConfiguration, Result, Threshold, define_threshold};
 
 use super::{Replica, encode_marker};
 use crate::HostOptions;
 use crate::context::Context;
-use crate::entry::{Entry, LogPosition, split_record};
+use crate::entry::{Entry, LogPosition, Origin, split_record};
 use crate::message::LogTail;
-use crate::state::FreedStripes;
 
-/// Bounds of the records that a replica keeps for other survivors. Logs differ only in uncommitted records, of which
-/// there are normally at most 16. After a larger difference, the failover installs images.
-const RECENT_RECORD_COUNT_MAX: Threshold<usize> = define_threshold!(32, 1..=4);
-const RECENT_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 256..=4096);
-
-#[derive(Default)]
-pub(super) struct RecentRecords {
-    records: VecDeque<(LogPosition, Bytes)>,
-    byte_count: usize,
-}
+/// Upper bound of the records that one survivor sends to another. A survivor that lacks more becomes a witness.
+const TAIL_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 256..=4096);
+/// After this many links without a complete backfill, a failover installs images.
+const ORIGIN_COUNT_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
 
 impl Replica {
     /// Returns whether a link costs less than an image.
@@ -33,50 +27,32 @@ impl Replica {
         self.stored_size.get_total_bytes() >= options.link_bytes_min
     }
 
-    /// Returns whether this replica has the whole log, equally in memory and on disk, and `own_instance` received it.
-    pub fn is_linkable(&self, own_instance: ServerInstance) -> bool {
-        !self.is_witness() && !self.has_dropped_records && self.configuration.replicas.contains(&own_instance)
+    /// Returns whether this replica has a state, and has not restarted unless `is_restart`.
+    pub fn is_linkable(&self, is_restart: bool) -> bool {
+        !self.is_witness() && (is_restart || !self.is_restart_unlogged)
     }
 
-    /// Keeps the record that was applied last.
-    pub(super) fn keep_record(&mut self, record: &Bytes, options: &HostOptions) {
-        if self.is_witness() || !self.is_large(options) {
-            return;
-        }
-        let RecentRecords { records, byte_count } = &mut self.recent_records;
-        records.push_back((self.state.position, record.clone()));
-        *byte_count += record.len();
-        while RECENT_RECORD_COUNT_MAX.is_exceeded_by(records.len()) || RECENT_BYTES_MAX.is_exceeded_by(*byte_count) {
-            *byte_count -= records.pop_front().map_or(0, |(_, record)| record.len());
-        }
+    pub fn is_restart_unlogged(&self) -> bool {
+        self.is_restart_unlogged
     }
 
-    /// Takes over the next uncommitted record of a leader that steps down. It is already written, so a replica that may
-    /// be linked has to apply it.
-    pub fn add_uncommitted_record(&mut self, record: &Bytes, entries: Vec<Entry>, options: &HostOptions) {
-        if !self.is_large(options) {
-            self.has_dropped_records = true;
-            return;
-        }
-        self.state.position = self.state.position.get_next();
-        for entry in entries {
-            self.state.apply_entry(entry, options, &mut FreedStripes::default());
-        }
-        self.keep_record(record, options);
+    /// Returns whether another link may add witnesses.
+    pub fn can_add_origin(&self) -> bool {
+        !ORIGIN_COUNT_MAX.is_reached_by(self.origins.len())
     }
 
-    /// Returns the end of the log with its records after `position`, or `None` if it has not kept them all.
+    /// Returns the end of the log with its records after `position`, or `None` if it cannot send them all.
     pub fn get_tail(&self, position: LogPosition) -> Option<LogTail> {
-        let later = self.recent_records.records.iter().filter(|(kept_position, _)| *kept_position > position);
-        let (end, records): (_, Vec<_>) = (self.state.position, later.map(|(_, record)| record.clone()).collect());
-        (records.len() as u64 == end.0.saturating_sub(position.0)).then_some(LogTail { end, records })
+        let records = Vec::from_iter(self.records.iter_after(position)?.cloned());
+        let is_too_long = TAIL_BYTES_MAX.is_exceeded_by(records.iter().map(Bytes::len).sum());
+        (!is_too_long).then_some(LogTail { end: self.get_end(), records })
     }
 
     /// Appends the records that another replica of this configuration has beyond this one. After an error the replica
     /// must be discarded.
     pub fn extend_log(&mut self, records: Vec<Bytes>, context: &mut Context) -> Result<()> {
         for record in records {
-            if split_record(&record)?.0 == self.state.position.get_next() {
+            if split_record(&record)?.0 == self.get_end().get_next() {
                 context.count_rare_event("log extended from another survivor");
                 self.append_record(record, context)?;
             }
@@ -85,12 +61,26 @@ impl Replica {
     }
 
     /// Makes this log the start of that of `configuration`. It counts as durable again once the marker is.
-    pub fn link_configuration(&mut self, configuration: GroupConfiguration, context: &mut Context) {
-        let marker = encode_marker(self.state.position, &Entry::Link(configuration.clone()));
+    pub fn link_configuration(
+        &mut self,
+        configuration: GroupConfiguration,
+        has_witness: bool,
+        is_restart: bool,
+        context: &mut Context,
+    ) {
+        let end = self.get_end();
+        self.is_restart_unlogged = is_restart;
+        if has_witness {
+            let servers = self.configuration.replicas.iter().map(|replica| replica.server).collect();
+            self.origins.push(Origin { configuration: self.configuration.id, servers, end });
+        } else {
+            self.origins.clear();
+        }
+        let marker = encode_marker(end, &Entry::Link(configuration.clone()));
         self.set_linked_configuration(configuration);
         (self.durable_position, self.probe_round) = (None, 0);
         self.reordered_records.clear();
-        self.write_record(marker, self.state.position, context);
+        self.write_record(marker, end, context);
     }
 
     pub(super) fn set_linked_configuration(&mut self, configuration: GroupConfiguration) {
@@ -102,6 +92,23 @@ impl Replica {
     pub fn forget_predecessor(&mut self) {
         if let Some(predecessor) = self.predecessor.take() {
             self.sealed_images.remove(&predecessor);
+        }
+    }
+
+    pub fn get_origins(&self) -> &[Origin] {
+        &self.origins
+    }
+
+    /// Returns the lowest configuration whose logs the group may still need.
+    pub fn get_first_retained_id(&self) -> ConfigurationId {
+        self.origins.first().map_or(self.configuration.id, |origin| origin.configuration)
+    }
+
+    /// Call it once every replica of the configuration has the state durably.
+    pub fn forget_origins(&mut self) {
+        if !self.is_witness() {
+            self.origins.clear();
+            self.drop_committed_records();
         }
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::outcomes::OutcomeTable;
 use crate::HostOptions;
-use crate::entry::{ContainerList, Entry, LogPosition};
+use crate::entry::{ContainerList, Entry, LogPosition, iter_entries};
 use crate::fault::InjectedFault;
 
 /// The replicated state. A replica's image stores `index` separately, in the index's own encoding.
@@ -69,6 +69,9 @@ pub(crate) struct Decision {
     pub participants: Vec<GroupId>,
 }
 
+/// The last epoch, and the memory of the index.
+pub(crate) type StateFingerprint = (Epoch, u64);
+
 /// The result of applying an entry.
 pub(crate) enum Outcome {
     Done,
@@ -100,6 +103,17 @@ impl GroupState {
     /// Returns the state of a group that has never served.
     pub fn new(group: GroupId) -> Self {
         Self { group, ..Self::default() }
+    }
+
+    /// Applies the record after `self.position`. After an error the state may have part of it, and must be discarded.
+    ///
+    /// Each entry is dropped before the next is decoded, which lets the allocator reuse its memory while that is cached.
+    pub fn apply_record(&mut self, record: &[u8], options: &HostOptions) -> Result<()> {
+        self.position = self.position.get_next();
+        iter_entries(record).try_for_each(|entry| {
+            self.apply_entry(entry?, options, &mut FreedStripes::default());
+            Ok(())
+        })
     }
 
     /// Applies one entry of the record at `self.position`.
@@ -142,7 +156,13 @@ impl GroupState {
             }
             Entry::DropContainers(containers) => self.drop_containers(containers),
             Entry::Archive(step) => self.index.apply_archiving(&step),
-            Entry::Link(_) | Entry::OmitState | Entry::Backfill(_) => {}
+            Entry::Link(_)
+            | Entry::OmitState
+            | Entry::Backfill(_)
+            | Entry::Uncommitted(_)
+            | Entry::Origins(_)
+            | Entry::AwaitRestart => {}
+            Entry::Restart(epoch) => self.record_restart(epoch, false),
         }
         Outcome::Done
     }
@@ -158,6 +178,11 @@ impl GroupState {
         }
         self.restart_gaps.push(gap);
         self.close_epoch(restart_epoch);
+    }
+
+    /// Returns values on which all replicas agree at one position.
+    pub fn compute_fingerprint(&self) -> StateFingerprint {
+        (self.last_epoch, self.index.get_memory_bytes() as u64)
     }
 
     pub fn find_restart_gap(&self, epoch: Epoch) -> Option<&Range<Epoch>> {

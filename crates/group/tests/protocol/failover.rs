@@ -339,9 +339,7 @@ fn a_snapshot_whose_deletion_accepts_old_disks_becomes_unreadable() {
     assert_deleted_snapshot_is_unreadable(false);
 }
 
-/// An expected failure: nothing then shows that the disks are old. See `journal/bugs/recovery/deletion-accepts-old-disks.md`.
 #[test]
-#[should_panic(expected = "the read at the lost epoch gives Ok(Some((Epoch(")]
 fn a_snapshot_that_is_deleted_before_old_disks_start_becomes_unreadable() {
     assert_deleted_snapshot_is_unreadable(true);
 }
@@ -517,18 +515,25 @@ fn old_disks_do_not_replace_a_reported_log() {
 
 #[test]
 fn a_backup_that_applied_part_of_a_malformed_record_is_installed_again() {
-    let mut cluster = Cluster::start(1);
-    let version = cluster.write(&[FIRST], 1);
-    let commit = cluster.build_commit(&[FIRST], 2);
-    cluster.message_log = Some(Vec::new());
-    let token = cluster.submit_commit(&commit);
-    let Some((backup, Event::Peer { sender, group, message })) = cluster.message_log.take().unwrap().pop() else {
+    let submit_record = |content| {
+        let mut cluster = Cluster::start(1);
+        cluster.write(&[FIRST], 1);
+        let commit = cluster.build_commit(&[FIRST], content);
+        cluster.message_log = Some(Vec::new());
+        let token = cluster.submit_commit(&commit);
+        (cluster.message_log.take().unwrap().pop(), token, cluster)
+    };
+    // The backup gets the record of an equal pool, with another content than the leader's.
+    let (_, token, mut cluster) = submit_record(2);
+    let (Some((backup, Event::Peer { sender, group, message })), ..) = submit_record(3) else {
         panic!("the leader sent no record");
     };
     cluster.deliver_event(backup, Event::Peer { sender, group, message: [&message[..], &[0x7f]].concat().into() });
     assert!(matches!(cluster.wait_for_reply(token), Err(Error::OutcomeUnknown(_))));
     cluster.run_until_idle();
     cluster.assert_no_obsolete_replicas();
+    let version = cluster.read(FIRST, LATEST).unwrap().unwrap();
+    assert_eq!(version.1, 2);
     let mut others = cluster.get_replicas(FIRST);
     others.retain(|server| *server != backup);
     others.iter().for_each(|server| cluster.crash_server(*server));
@@ -548,6 +553,43 @@ fn a_restart_does_not_wait_for_a_silent_slow_replica() {
     let change = MembershipChange::MarkSlow(cluster.get_instance(late), ServerState::Slow);
     cluster.update_pool(|pool, _| pool.change_membership(&[change]));
     cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn two_old_disks_do_not_replace_a_slow_replica_while_the_third_is_down() {
+    let mut cluster = Cluster::start(1);
+    let (old_disks, version) = lose_power_after_two_writes(&mut cluster);
+    let replicas = cluster.get_replicas(FIRST);
+    for server in &replicas[..2] {
+        cluster.get_server(*server).disk = old_disks[server.0 as usize].clone();
+    }
+    cluster.isolate_server(replicas[3]);
+    cluster.start_servers(&list_servers_except(&cluster, &replicas[2..3]));
+    cluster.mark_down(&replicas[2..3]);
+    let change = MembershipChange::MarkSlow(cluster.get_instance(replicas[3]), ServerState::Slow);
+    cluster.update_pool(|pool, _| pool.change_membership(&[change]));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.heal_network();
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn interrupted_failovers_keep_no_image_of_their_attempts() {
+    let mut cluster = Cluster::start(1);
+    let version = cluster.write(&[FIRST], 1);
+    let replicas = cluster.get_replicas(FIRST);
+    // Each restart of the last replica begins an attempt, whose install never reaches it.
+    cluster.isolate_server(replicas[3]);
+    for _ in 0..5 {
+        cluster.crash_server(replicas[3]);
+        cluster.start_servers(&replicas[3..]);
+        cluster.run_for(Duration::from_millis(50));
+    }
+    for server in &replicas[..3] {
+        assert_eq!(cluster.get_server(*server).disk.keys().filter(|key| key.group == FIRST).count(), 2);
+    }
+    cluster.heal_network();
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
 }
 

@@ -8,6 +8,7 @@ mod failover;
 mod fuzzing;
 mod links;
 mod maintenance;
+mod origins;
 mod quota;
 mod requests;
 mod restore;

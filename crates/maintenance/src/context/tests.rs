@@ -38,6 +38,7 @@ impl GroupHosts for MockHosts {
                 members: &[],
                 are_members_current: true,
                 has_witness: false,
+                witness_count: 0,
                 expiry_fence: Default::default(),
                 last_epoch: Epoch(1),
                 last_lost_container: None,

@@ -28,7 +28,9 @@ const FORMAT_4_HEADER: &[u8] = b"state4";
 /// Begins a snapshot in which the history, the origin and the attempts follow the quotas.
 const FORMAT_5_HEADER: &[u8] = b"state5";
 /// Begins a snapshot in which the former poll sets and the accepted loss follow the attempts.
-const SNAPSHOT_HEADER: &[u8] = b"state6";
+const FORMAT_6_HEADER: &[u8] = b"state6";
+/// Begins a snapshot in which the highest logged epoch follows the accepted loss.
+const SNAPSHOT_HEADER: &[u8] = b"state7";
 
 /// The content of a snapshot.
 #[derive(Serialize, Deserialize)]
@@ -61,7 +63,8 @@ impl ServiceState {
 
     fn encode_snapshot(&self) -> Bytes {
         let parts = (self, self.pool.export_quotas(), self.pool.export_history(), self.origin, &self.attempts);
-        encode_into(&(parts, (&self.pool.former_poll_sets, &self.pool.accepted_loss)), SNAPSHOT_HEADER.to_vec()).into()
+        let additions = (&self.pool.former_poll_sets, &self.pool.accepted_loss);
+        encode_into(&(parts, additions, self.pool.get_logged_epoch()), SNAPSHOT_HEADER.to_vec()).into()
     }
 
     fn decode_snapshot(bytes: &[u8]) -> Result<Self> {
@@ -72,6 +75,11 @@ impl ServiceState {
             Self { origin, attempts, ..state }
         };
         if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
+            let (parts, additions, logged_epoch) = decode(bytes)?;
+            let mut state = combine_parts(parts, additions);
+            state.pool.set_logged_epoch(logged_epoch);
+            return Ok(state);
+        } else if let Some(bytes) = bytes.strip_prefix(FORMAT_6_HEADER) {
             return decode(bytes).map(|(parts, additions)| combine_parts(parts, additions));
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_5_HEADER) {
             let (state, quotas, mut history, origin, attempts): (_, _, StoredHistory, _, _) = decode(bytes)?;

@@ -47,6 +47,9 @@ pub(super) struct ContainerTable {
     /// The wall time of the request in progress, if its log entry has one.
     #[serde(skip)]
     pub(super) request_time_seconds: Option<u64>,
+    /// The highest epoch of any snapshot so far that every group had logged. Snapshots of the state store it separately.
+    #[serde(skip)]
+    pub(super) logged_epoch: Epoch,
 }
 
 impl ContainerTable {
@@ -224,6 +227,9 @@ impl ContainerTable {
             return Err(Error::EpochReclaimed { epoch: snapshot.epoch, horizon: record.retention.horizon });
         }
         admission?;
+        if snapshot.get_kind().has_closed_epoch() {
+            self.logged_epoch = self.logged_epoch.max(snapshot.epoch);
+        }
         let snapshot = Snapshot { creation_time_seconds: self.request_time_seconds, ..snapshot };
         record.snapshots.push(Arc::new(snapshot.clone()));
         self.catalog.put_record(record);

@@ -361,7 +361,19 @@ impl PoolState {
     /// Answers `GetLogPositions`.
     pub(crate) fn get_log_positions(&self, groups: &[GroupId]) -> PoolReply {
         let get_position = |group: &GroupId| (*group, self.log_positions.get(group).copied().unwrap_or(0));
-        PoolReply::LogPositions(groups.iter().map(get_position).collect(), self.accepted_loss.clone())
+        PoolReply::LogPositions(
+            groups.iter().map(get_position).collect(),
+            self.accepted_loss.clone(),
+            self.get_logged_epoch(),
+        )
+    }
+
+    pub(crate) fn get_logged_epoch(&self) -> Epoch {
+        self.containers.logged_epoch
+    }
+
+    pub(crate) fn set_logged_epoch(&mut self, epoch: Epoch) {
+        self.containers.logged_epoch = epoch;
     }
 
     /// A successor of the report's configuration may have adopted a shorter log, with the operator's consent.

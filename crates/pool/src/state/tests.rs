@@ -307,6 +307,8 @@ fn catalog_delta_from_any_older_version_reproduces_the_catalog() {
         assert_eq!(&copy, state.get_versioned_catalog());
         history.push(copy);
     }
+    // Snapshots store that epoch separately.
+    state.set_logged_epoch(Epoch::ZERO);
     assert_eq!(decode::<PoolState>(&encode(&state)), Ok(state));
 }
 

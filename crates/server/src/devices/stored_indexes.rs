@@ -17,6 +17,7 @@ pub(super) struct StoredIndexes {
 impl StoredIndexes {
     /// `replicas` may be outdated, and may come from any directory of the pool.
     pub(super) fn new(server: ServerId, map: &PoolMap, replicas: Vec<DecodedReplica>) -> Self {
+        let replicas = replicas.into_iter().map(DecodedReplica::apply_all_records).collect();
         Self { server, homes: HomePlacement::new(map), replicas }
     }
 

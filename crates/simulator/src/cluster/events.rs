@@ -189,6 +189,7 @@ impl Cluster {
             Action::GroupChanged(group) => self.notifications.push((sender.server, Notification::GroupChanged(group))),
             // No scenario sets a quota.
             Action::QuotaRefused { .. } => {}
+            Action::DecodeImage(decoder) => decoder.decode_image(),
             Action::RaisePoolTime(floor) => self.raise_pool_time(floor),
             Action::RequireMap(_) => self.send_pool_state(sender.server),
         }
