@@ -65,6 +65,9 @@ impl Leader {
         if matches!(request, PoolRequest::Extend(_) | PoolRequest::SetWeight(..) | PoolRequest::BeginMaintenance(..)) {
             self.create_table().await?;
         }
+        if matches!(request, PoolRequest::Reintegrate(_)) && super::membership::has_large_indexes(node) {
+            self.remove_unassigned_servers().await?;
+        }
         self.commit_request(sender, request, None, order, replacement).await
     }
 

@@ -62,13 +62,33 @@ impl Leader {
         self.commit_table_change(run_computation(move || create_first_table(&map)).await?, Vec::new()).await
     }
 
+    /// Takes the drained and excluded servers out of the table at once, so that a reintegrated one returns as a backup, and
+    /// not as a leader without the index. The caller holds `exclusion_lock`.
+    pub(super) async fn remove_unassigned_servers(&self) -> Result<()> {
+        loop {
+            let (map, assigned_map) = (self.get_map()?, Arc::new(self.build_assigned_map()?));
+            let planned = plan_change(&map, &assigned_map, self.find_parity_count(), BTreeSet::new()).await?;
+            let Some((change, false)) = planned else { return Ok(()) };
+            let old_map = map.clone();
+            let (reinstated, change) =
+                run_computation(move || (list_reinstated_servers(&old_map, &change), change)).await?;
+            let result = self.commit_table_change(change, reinstated).await;
+            if result.is_ok() || self.get_map()?.version == map.version {
+                return result;
+            }
+        }
+    }
+
+    fn find_parity_count(&self) -> usize {
+        self.machine.read_state(|state| find_parity_count_max(state.get_catalog().containers.values()))
+    }
+
     /// Commits the next change if that is due. Returns the map's version if it needs none.
     async fn advance_table(&self, node: &Node, progress: &mut Progress) -> Result<Option<MapVersion>> {
         let maps = self.machine.read_state(|state| state.get_map().cloned().zip(state.build_assigned_map()));
         let (map, assigned_map) = maps.ok_or_else(make_unformatted_error)?;
         let assigned_map = Arc::new(assigned_map);
-        let parity_count =
-            self.machine.read_state(|state| find_parity_count_max(state.get_catalog().containers.values()));
+        let parity_count = self.find_parity_count();
         let groups = BTreeSet::from_iter((0..map.parameters.group_count).map(GroupId));
         let Some((mut change, has_only_spares)) =
             plan_change(&map, &assigned_map, parity_count, groups.clone()).await?
