@@ -1,8 +1,9 @@
-"""The checkpoints that this process has used through pickled copies. They give a job without a position its position."""
+"""The checkpoints that this process has used through pickled copies. They set the position of a new job."""
 
 from __future__ import annotations
 
 import dataclasses
+import os
 
 from epochstore import _native
 
@@ -50,6 +51,16 @@ def apply_attachments(run: _native.Container) -> list[Attachment]:
         return []
     indexes = run.record_attached_readers([(attachment.handle, attachment.is_continued) for attachment in attachments])
     return [attachments[index] for index in indexes]
+
+
+def _forget_opens() -> None:
+    """Let a forked child count its use of its parent's checkpoints, which its own jobs have not opened."""
+    for identity, attachment in list(_attachments.items()):
+        if attachment is None:
+            del _attachments[identity]
+
+
+os.register_at_fork(after_in_child=_forget_opens)
 
 
 def _list_attachments() -> list[Attachment]:

@@ -34,6 +34,8 @@ _CLEANUP_TIMEOUT_SECONDS = 3.0
 _INTERRUPT_TIMEOUT_SECONDS = 1.0
 # A process remembers the connections and handles of this many attempts, the latest that it has joined.
 _ATTEMPT_CONNECTION_COUNT_MAX = 64
+# Marks the exception of a copy that could not attach, for example to a damaged pool file. No argument is its cause.
+_ATTACH_FAILURE_KEY = "_is_attach_failure"
 
 
 class ConnectionOptions(NamedTuple):
@@ -223,7 +225,8 @@ os.register_at_fork(after_in_child=_reset_process_state)
 
 def is_refused_argument(error: BaseException) -> bool:
     """Return whether a call that raised `error` was wrong, and changed nothing. NumPy raises built-in classes."""
-    return isinstance(error, (ValueError, TypeError, IndexError, OverflowError, NotFoundError))
+    is_argument_class = isinstance(error, (ValueError, TypeError, IndexError, OverflowError, NotFoundError))
+    return is_argument_class and _ATTACH_FAILURE_KEY not in vars(error)
 
 
 @contextlib.contextmanager
@@ -258,6 +261,9 @@ class Handle(ABC, Generic[NativeT]):
             except NotFoundError as error:
                 # A mapping would take this `KeyError` for the absence of the item that it looks up.
                 raise Error(f"cannot attach a copied {type(self).__name__} in this process: {error}") from error
+            except Exception as error:
+                vars(error)[_ATTACH_FAILURE_KEY] = True
+                raise
             # Threads that race here must end up with the same object, since a writer's object holds its queue.
             with _state.attach_lock:
                 if self._find_native() is None:

@@ -121,8 +121,13 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: object, *exception_info: object) -> None:
+        try:
+            self.close()
+        except Error as error:
+            # It may only repeat the exception that ends the block, such as a `KeyboardInterrupt` in `start_get`.
+            if exception_type is None or error is not self._get_error:
+                raise
 
     def __getitem__(self, name: str) -> Variable:
         if not isinstance(name, str):

@@ -269,9 +269,10 @@ class _LocalWriter:
                 queue_values()
             finally:
                 self.native.exit_block()
-        except InvalidArgumentError:
+        except Exception as error:
             # A refused put has changed nothing, so the attempt can still commit.
-            self.native.close_as(None)
+            if is_refused_argument(error):
+                self.native.close_as(None)
             raise
         with _guard_zero_copy_buffers(self.native):
             self.native.close_as(None)

@@ -123,6 +123,16 @@ impl Lifecycle {
         }
     }
 
+    /// Returns the last attempt of another job that counts as a commit of this one.
+    pub(crate) fn get_last_attached(&self) -> Option<AttemptId> {
+        self.position.get_last_attached()
+    }
+
+    /// Records that the run lists `attempt` as incomplete.
+    pub(crate) fn record_incomplete_attempt(&mut self, attempt: AttemptId) {
+        self.position.record_incomplete_attempt(attempt);
+    }
+
     /// Returns the position of a copy of this job in another process.
     pub(crate) fn copy_position(&self) -> Position {
         self.position.build_copy(self.attempts.values().any(|attempt| attempt.stage != Stage::Promoted))

@@ -4,6 +4,7 @@ use epochstore_client::run_settings::{LAST_BEGIN_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Error, Object, ReadPosition, Result};
 
 use super::job_identity::JobKind;
+use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::commit::Ownership;
 use crate::incremental::history::VariableHistory;
 use crate::incremental::{ArraySources, IncrementalAccess, InheritedVariables, restore_arrays};
@@ -92,6 +93,13 @@ impl Run {
         )?;
         let ids = Vec::from_iter(checkpoints.keys().copied());
         let choice = if base == CheckpointBase::Position {
+            if lifecycle.read_state(Lifecycle::get_last_attached).is_some_and(|last| !checkpoints.contains_key(&last)) {
+                for record in load_attempt_records(object).await? {
+                    if record.status != AttemptStatus::Unlisted && !checkpoints.contains_key(&record.attempt) {
+                        lifecycle.update_state(|state| state.record_incomplete_attempt(record.attempt));
+                    }
+                }
+            }
             lifecycle.update_state(|state| state.choose_base(attempt.step, &ids))
         } else {
             let named = match base.get_selector() {

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::AttemptId;
 
+/// More than the incomplete attempts that a run lists, so that the oldest one never counts as aborted.
+const ATTACHED_COUNT_MAX: usize = 128;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Position {
     location: Location,
@@ -17,8 +20,9 @@ pub(crate) struct Position {
     last_committed: Option<AttemptId>,
     /// The checkpoints that the job has opened since its last commit, each with the count of commits started before.
     opened: BTreeMap<AttemptId, u64>,
-    /// The last attempt of another job that this one has attached to, with the count of commits started before.
-    attached: Option<(AttemptId, u64)>,
+    /// The attempts of other jobs that this one has attached to since its last beginning, each with the count of commits
+    /// started before.
+    attached: BTreeMap<AttemptId, u64>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -54,16 +58,27 @@ impl Position {
         }
         // Two suffice for an unknown base, and bound the size.
         let opened = self.opened.keys().take(1).chain(self.opened.keys().next_back());
-        Self { opened: opened.map(|checkpoint| (*checkpoint, 0)).collect(), attached: None, ..*self }
+        Self { opened: opened.map(|checkpoint| (*checkpoint, 0)).collect(), attached: BTreeMap::new(), ..*self }
     }
 
     pub(super) fn is_initial(&self) -> bool {
         matches!(self.location, Location::Initial)
     }
 
-    /// The attempt counts as the job's own commit if it is complete at the job's next beginning.
+    /// The attempt counts as the job's own commit unless it is listed as incomplete at the job's next beginning.
     pub(super) fn record_attached_attempt(&mut self, attempt: AttemptId, commit_index: u64) {
-        self.attached = Some((attempt, commit_index));
+        self.attached.insert(attempt, commit_index);
+        if self.attached.len() > ATTACHED_COUNT_MAX {
+            self.attached.pop_first();
+        }
+    }
+
+    pub(super) fn get_last_attached(&self) -> Option<AttemptId> {
+        self.attached.keys().next_back().copied()
+    }
+
+    pub(super) fn record_incomplete_attempt(&mut self, attempt: AttemptId) {
+        self.attached.remove(&attempt);
     }
 
     pub(super) fn record_open(&mut self, checkpoint: AttemptId, commit_count: u64) {
@@ -72,7 +87,7 @@ impl Position {
     }
 
     pub(super) fn record_named_base(&mut self, base: Option<AttemptId>) {
-        self.attached = None;
+        self.attached.clear();
         self.location = base.map_or(Location::Start, Location::Explicit);
     }
 
@@ -91,9 +106,8 @@ impl Position {
         step: i64,
         checkpoints: &[AttemptId],
     ) -> Result<Option<AttemptId>, UnknownBase> {
-        if let Some((attempt, commit_index)) = self.attached.take()
-            && checkpoints.binary_search(&attempt).is_ok()
-        {
+        // One that is not among `checkpoints` may have been deleted after its commit.
+        if let Some((attempt, commit_index)) = std::mem::take(&mut self.attached).pop_last() {
             self.record_commit(attempt, commit_index);
         }
         match self.location {
