@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::directory::STAGING_PREFIX;
 
 use epochstore_protocol::{Backoff, Epoch, NAME_BYTES_MAX, draw_random_id};
-use epochstore_session::Session;
+use epochstore_session::{ProgressTimer, Session};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
@@ -21,8 +21,6 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct RetryTimer {
     clock: TimerClock,
-    /// `None` until the first failure, if the timeout starts there.
-    start_time: Option<Duration>,
     timeout: Duration,
     backoff: Backoff,
 }
@@ -31,51 +29,58 @@ pub struct RetryTimer {
 enum TimerClock {
     /// The time since this instant.
     Elapsed(Instant),
-    /// The session's active time, which excludes a suspension of the process.
-    Active(Session),
+    /// The session's rule for timeouts. The timer is `None` until the first failure, if the timeout starts there.
+    Session(Session, Option<ProgressTimer>),
 }
 
 impl RetryTimer {
     /// Starts a timer of elapsed time.
     pub fn new(timeout: Duration) -> Self {
-        Self::from_clock(TimerClock::Elapsed(Instant::now()), timeout).start_timeout()
+        Self::from_clock(TimerClock::Elapsed(Instant::now()), timeout)
     }
 
-    /// Returns a timer with the timeout of `session`, which starts at the first failure and excludes suspensions.
+    /// Returns a timer with the timeout of `session`, which starts at the first failure and excludes suspensions and queues.
     pub fn for_session(session: &Session) -> Self {
-        Self::from_clock(TimerClock::Active(session.clone()), session.get_options().timeout)
+        Self::from_clock(TimerClock::Session(session.clone(), None), session.get_options().timeout)
     }
 
     fn from_clock(clock: TimerClock, timeout: Duration) -> Self {
-        Self { clock, start_time: None, timeout, backoff: Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX) }
+        Self { clock, timeout, backoff: Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX) }
     }
 
-    /// Makes the first attempt count towards the timeout.
-    pub(crate) fn start_timeout(self) -> Self {
-        Self { start_time: Some(self.get_time()), ..self }
+    /// Starts the timeout now: before the first attempt, so that it counts, or after progress.
+    pub(crate) fn start_timeout(&mut self) {
+        match &mut self.clock {
+            TimerClock::Elapsed(start_time) => *start_time = Instant::now(),
+            TimerClock::Session(session, timer) => *timer = Some(session.start_timer()),
+        }
     }
 
-    fn get_time(&self) -> Duration {
+    pub(crate) fn get_used_duration(&self) -> Duration {
         match &self.clock {
-            TimerClock::Elapsed(origin) => origin.elapsed(),
-            TimerClock::Active(session) => session.get_active_time(),
+            TimerClock::Elapsed(start_time) => start_time.elapsed(),
+            TimerClock::Session(session, timer) => {
+                timer.map_or(Duration::ZERO, |timer| timer.get_used_duration(session.get_times(), Duration::MAX))
+            }
         }
     }
 
     pub(crate) fn has_time_for(&self, duration: Duration) -> bool {
-        self.start_time.map_or(Duration::ZERO, |start_time| self.get_time() - start_time) + duration < self.timeout
+        self.get_used_duration() + duration < self.timeout
     }
 
     /// Sleeps until the next attempt and returns `true`, or returns `false` if it would start after the timeout.
     pub async fn wait_for_retry(&mut self) -> bool {
-        self.start_time = self.start_time.or(Some(self.get_time()));
+        if matches!(self.clock, TimerClock::Session(_, None)) {
+            self.start_timeout();
+        }
         let delay = self.backoff.take_delay(draw_random_id().unwrap_or_default());
         if !self.has_time_for(delay) {
             return false;
         }
         match &self.clock {
             TimerClock::Elapsed(_) => tokio::time::sleep(delay).await,
-            TimerClock::Active(session) => session.sleep_in_active_time(delay).await,
+            TimerClock::Session(session, _) => session.sleep_in_active_time(delay).await,
         }
         true
     }

@@ -3,9 +3,12 @@
 //! A read of the latest state has no epoch until its first queries run. A single query lets its leader choose. Several
 //! queries first ask their groups for the epochs of their latest states and use the maximum. Later queries keep that epoch.
 
-use epochstore_protocol::{Epoch, GroupId, GroupReply, GroupRequest, ObjectId, Query, QueryResult, ReadEpoch};
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Epoch, GroupId, GroupReply, GroupRequest, MapVersion, ObjectId, Query, QueryResult, ReadEpoch,
+};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::support::{RetryTimer, reject_reply, run_requests};
 use crate::{Container, Error, Result};
@@ -53,8 +56,10 @@ pub(crate) struct View<'a> {
     /// Whether no other keys are read at the epoch of a read of values, so that it need not cover their whole object.
     pub(crate) is_limited_to_keys: bool,
     move_count: u32,
-    /// Advanced by the duration of each lookup: one that waited for an outage to end does not predict the next attempt.
-    attempt_start_time: Instant,
+    /// By `timer`, and advanced by the duration of each lookup: one that waited for an outage to end does not predict the next attempt.
+    attempt_start_time: Duration,
+    /// The map under which the attempt began. Its failure predicts nothing under another.
+    attempt_map_version: MapVersion,
     timer: RetryTimer,
 }
 
@@ -86,17 +91,25 @@ impl<'a> View<'a> {
             ReadPosition::Epoch(epoch) => ReadEpoch::Unverified(*epoch),
             ReadPosition::Snapshot(name) => ReadEpoch::Issued(container.get_snapshot(name).await?.epoch),
         };
-        let (is_latest, timer) =
-            (*position == ReadPosition::Latest, container.get_pool().start_retry_timer().start_timeout());
+        let (is_latest, mut timer) = (*position == ReadPosition::Latest, container.get_pool().start_retry_timer());
+        timer.start_timeout();
+        let (attempt_start_time, attempt_map_version) = (Duration::ZERO, get_map_version(container));
         Ok(Self {
             container,
             epoch,
             is_latest,
             is_limited_to_keys: false,
             move_count: 0,
-            attempt_start_time: Instant::now(),
+            attempt_start_time,
+            attempt_map_version,
             timer,
         })
+    }
+
+    /// Restarts the timeout, because a part of the read is complete.
+    pub(crate) fn record_progress(&mut self) {
+        self.timer.start_timeout();
+        self.attempt_start_time = Duration::ZERO;
     }
 
     /// Returns the read's epoch. A latest read that has needed no query is valid at any epoch seen so far.
@@ -152,10 +165,10 @@ impl<'a> View<'a> {
         }
         let (container, epoch) = (self.container, self.epoch);
         let requests = queries.into_iter().map(|(group, query)| send_query(container, group, epoch, query)).collect();
-        let start_time = Instant::now();
+        let start_time = self.timer.get_used_duration();
         let replies = run_requests(requests).await?;
         container.verify_required_snapshot().await?;
-        self.attempt_start_time += start_time.elapsed();
+        self.attempt_start_time += self.timer.get_used_duration().saturating_sub(start_time);
         if let Some(reply) = replies.iter().flatten().next() {
             self.epoch = ReadEpoch::Issued(reply.epoch);
         }
@@ -173,15 +186,19 @@ impl<'a> View<'a> {
 
     /// Decides whether to fetch again after `error`, once the lookup has been repeated. Data that rebuild or
     /// aggregation has moved is fetched at once, even after the timeout: a lookup can age for that long while its read
-    /// is queued behind others. The same location is tried again only if that attempt can end within the timeout.
+    /// is queued behind others. The same location is tried again only within the timeout, and under the same
+    /// map only if that attempt can also end within it.
     pub(crate) async fn wait_to_fetch_again(&mut self, has_moved: bool, error: Error) -> Result<()> {
         let is_allowed = if has_moved {
             self.move_count += 1;
             self.move_count <= MOVE_COUNT_MAX
         } else {
-            self.timer.has_time_for(self.attempt_start_time.elapsed()) && self.timer.wait_for_retry().await
+            let attempt_duration = self.timer.get_used_duration().saturating_sub(self.attempt_start_time);
+            let has_new_map = get_map_version(self.container) != self.attempt_map_version;
+            (has_new_map || self.timer.has_time_for(attempt_duration)) && self.timer.wait_for_retry().await
         };
-        self.attempt_start_time = Instant::now();
+        self.attempt_start_time = self.timer.get_used_duration();
+        self.attempt_map_version = get_map_version(self.container);
         if is_allowed { Ok(()) } else { Err(error) }
     }
 
@@ -205,6 +222,10 @@ impl<'a> View<'a> {
             _ => Err(error),
         }
     }
+}
+
+fn get_map_version(container: &Container) -> MapVersion {
+    container.get_session().get_placement().get_map().version
 }
 
 /// Returns queries that read nothing, but wait for the same cross-group commits, if `queries` read only extents, or

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 use crate::call::TimedOut;
 use crate::write::{ServerWindows, SlowHolders, StoreRate};
-use crate::{MemoryAccount, MemoryCharge, MemoryUse, Session, SessionOptions};
+use crate::{MemoryAccount, MemoryCharge, MemoryUse, ProgressTimer, Session, SessionOptions, SessionTimes};
 
 pub(crate) struct Budgets {
     pub write_queue: Mutex<()>,
@@ -104,7 +104,8 @@ impl Session {
     /// has been admitted, which may be only because those before it timed out.
     pub(crate) fn check_queued_timeout(&self, enqueue_time: Duration) -> Result<(), TimedOut> {
         let timeout = self.shared.options.timeout;
-        if self.shared.watchdog.get_stall_duration(enqueue_time) > timeout {
+        let timer = ProgressTimer::new(timeout, SessionTimes { active_time: enqueue_time, ..SessionTimes::default() });
+        if timer.is_expired(self.get_times(), Duration::ZERO) {
             return Err(TimedOut(format!(
                 "the pool made no progress for timeout={timeout:?} after the request was queued"
             )));

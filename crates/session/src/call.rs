@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::Session;
 use crate::retry::{Retrier, is_ambiguous};
-use crate::timeout::limit_deduction;
+use crate::timeout::ProgressTimer;
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);
@@ -29,9 +29,7 @@ impl From<TimedOut> for Error {
 /// An outstanding request on a data connection. The operation that owns it must keep the watchdog ticking.
 pub(crate) struct Call {
     pub instance: ServerInstance,
-    send_time: Duration,
-    /// The session's queue time at `send_time`.
-    start_queue_time: Duration,
+    timer: ProgressTimer,
     is_transfer: bool,
     /// Whether the request is for a holder or leader. Others, such as a sweep, take any time without a sign of life.
     is_reconnect_allowed: bool,
@@ -68,8 +66,7 @@ impl Call {
         let connector = session.shared.data_connections.choose_connector(request, &entry.address);
         Ok(Self {
             instance: ServerInstance { server, incarnation: entry.incarnation },
-            send_time: session.shared.watchdog.get_active_time(),
-            start_queue_time: session.shared.watchdog.get_queue_time(),
+            timer: session.start_timer(),
             is_transfer: matches!(request, Request::Fragment { .. }),
             is_reconnect_allowed: matches!(request, Request::Fragment { .. } | Request::Group { .. }),
             reply: connector.send_offer(&entry.address, request, payload, offer),
@@ -96,28 +93,24 @@ impl Call {
     /// Fails if the server has been silent, or no server has served a request, for the timeout. Otherwise this request
     /// is in a queue that advances.
     pub fn check_timeout(&self, session: &Session) -> Result<(), TimedOut> {
-        let timeout = session.shared.options.timeout;
-        let wait_duration = session.shared.watchdog.get_active_time().saturating_sub(self.send_time);
+        let (timeout, now, server) = (session.shared.options.timeout, session.get_times(), self.instance.server);
+        let wait_duration = self.timer.get_wait_duration(now);
         if !self.is_transfer {
             session.shared.watchdog.map_check.record_wait(wait_duration);
         }
-        let queue_duration = limit_deduction(session.shared.watchdog.get_queue_time() - self.start_queue_time, timeout);
-        // In a congested network, a new connection would add a handshake and discard the bytes that have arrived.
-        let reconnect_timeout = RECONNECT_TIMEOUT + queue_duration.min(2 * RECONNECT_TIMEOUT);
-        if self.is_reconnect_allowed && wait_duration >= reconnect_timeout.min(timeout) {
-            session.close_silent_connections(self.instance.server, reconnect_timeout);
-        }
-        if wait_duration <= timeout {
+        // In a congested network, a new connection would add to the queue.
+        let reconnect_timeout = RECONNECT_TIMEOUT + self.timer.get_deducted_duration(now).min(2 * RECONNECT_TIMEOUT);
+        if wait_duration < reconnect_timeout.min(timeout) {
             return Ok(());
         }
-        // A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
-        let is_held = !self.is_transfer && wait_duration.saturating_sub(queue_duration) > timeout;
-        // Answers to map checks end a server's silence, but are no progress.
-        let is_stalled = session.shared.watchdog.get_stall_duration(self.send_time) > timeout;
         let placement = session.get_placement();
-        let unresponsive_time = session.get_unresponsive_time(&placement, self.instance.server);
-        if is_stalled || is_held || unresponsive_time.saturating_sub(queue_duration) >= timeout {
-            let server = describe_server(&placement, self.instance.server);
+        if let Some(entry) = placement.get_map().get_server(server).filter(|_| self.is_reconnect_allowed) {
+            session.shared.data_connections.request_replacements(&entry.address, reconnect_timeout);
+        }
+        // A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
+        let silence = if self.is_transfer { session.get_unresponsive_time(&placement, server) } else { Duration::MAX };
+        if self.timer.is_expired(now, silence) {
+            let server = describe_server(&placement, server);
             return Err(TimedOut(format!("{server} did not answer within timeout={timeout:?}")));
         }
         Ok(())
@@ -324,15 +317,6 @@ impl Session {
     /// Returns the time since the last byte from `server`, or `None` if none has arrived on its present connections.
     pub fn get_receive_age(&self, placement: &Placement, server: ServerId) -> Option<Duration> {
         self.shared.data_connections.get_receive_age(&placement.get_map().get_server(server)?.address)
-    }
-
-    fn close_silent_connections(&self, server: ServerId, timeout: Duration) {
-        let placement = self.get_placement();
-        if self.get_unresponsive_time(&placement, server) >= timeout
-            && let Some(entry) = placement.get_map().get_server(server)
-        {
-            self.shared.data_connections.close_connections(&entry.address);
-        }
     }
 
     async fn draw_update_ticket(&self, address: &str) -> Result<Result<Ticket>, TimedOut> {

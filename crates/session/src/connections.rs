@@ -114,6 +114,12 @@ impl DataConnections {
         self.bypass.check_silence(address);
     }
 
+    /// See [`Connector::request_replacement`].
+    pub fn request_replacements(&self, address: &str, silence_min: Duration) {
+        self.main.request_replacement(address, silence_min);
+        self.bypass.request_replacement(address, silence_min);
+    }
+
     pub fn close_connections(&self, address: &str) {
         self.main.close_connection(address);
         self.bypass.close_connection(address);

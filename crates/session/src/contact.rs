@@ -37,7 +37,7 @@ impl Session {
     /// Sends `request`, which is a `Request::Pool` or a `Request::PoolUpdate`, to the contact at `address`.
     pub(crate) async fn call_contact(&self, address: &str, request: &Request) -> Result<Result<Reply>, TimedOut> {
         let shared = &*self.shared;
-        let (send_time, start_time) = (shared.watchdog.get_active_time(), Instant::now());
+        let (timer, start_time) = (self.start_timer(), Instant::now());
         let send_request = |recipient: &str| {
             shared.watchdog.record_request();
             let reply = shared.control_connector.send_request(recipient, request, Payload::new());
@@ -60,13 +60,15 @@ impl Session {
                 }
                 () = shared.events.notified() => {}
             }
-            let timeout = shared.options.timeout;
-            let wait_duration = shared.watchdog.get_active_time().saturating_sub(send_time);
+            let (timeout, mut now) = (shared.options.timeout, self.get_times());
+            let wait_duration = timer.get_wait_duration(now);
             // A map that marks the contact down ends this request.
             shared.watchdog.map_check.record_wait(wait_duration);
             // The contact queues a burst of updates, so the verdicts on earlier ones are progress.
-            let verdict_age = self.get_active_time().saturating_sub(*shared.watchdog.pool_verdict_time.lock());
-            if wait_duration.min(verdict_age) > timeout {
+            let verdict_time = *shared.watchdog.pool_verdict_time.lock();
+            let verdict_age = now.active_time.saturating_sub(verdict_time);
+            now.progress_time = now.progress_time.max(verdict_time);
+            if timer.is_expired(now, verdict_age) {
                 return Err(TimedOut(format!("the pool service did not answer through {address} within {timeout:?}")));
             }
             // A map poll tells a slow pool service from a paused contact, and disconnects the latter.

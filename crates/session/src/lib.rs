@@ -8,6 +8,7 @@
 //! | `maps` | the cached map, and the single poller that refreshes it |
 //! | `watchdog` | the session's only periodic timer; finds and reports unreachable servers |
 //! | `call`, `retry` | single requests, and when to repeat them |
+//! | `timeout` | when a wait has used up its timeout |
 //! | `budget` | first-in, first-out admission of stripes within the memory bounds |
 //! | `memory`, `memory_limits` | the bound of all buffers of the process |
 //! | `write` | stripes, packing and exactly-once commits |
@@ -49,6 +50,7 @@ pub use memory::{MemoryAccount, MemoryCharge, MemoryUse};
 pub use memory_limits::read_shared_memory_bytes;
 pub use options::SessionOptions;
 pub use session::Session;
+pub use timeout::{ProgressTimer, SessionTimes};
 pub use waits::WaitTotals;
 pub use write::{ExtentData, HandleValidator, Predecessor, Write, WriteOperation};
 

@@ -102,9 +102,9 @@ fn choose_backup<'a>(map: &'a PoolMap, contact: &str, servers: &[(ServerId, Opti
 impl Session {
     /// Asks a random server for its map if a check is due. `is_queued` says that a server has recently reported progress.
     pub(crate) fn check_map_version(&self, is_queued: bool) {
-        let watchdog = &self.shared.watchdog;
-        let is_stalled = watchdog.get_stall_duration(Duration::ZERO) >= SUSPICION_TIMEOUT;
-        if !watchdog.map_check.finish_tick(watchdog.get_active_time(), is_stalled, is_queued) {
+        let now = self.get_times();
+        let is_stalled = now.active_time >= now.progress_time + SUSPICION_TIMEOUT;
+        if !self.shared.watchdog.map_check.finish_tick(now.active_time, is_stalled, is_queued) {
             return;
         }
         let placement = self.get_placement();

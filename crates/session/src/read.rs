@@ -7,11 +7,11 @@ use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{Error, FragmentId, Result, Span, StripeLocation, StripeScope};
 use epochstore_stripe::{BLOCK_BYTES, FetchPlan, StripeReader};
 
-use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::describe_server;
 use crate::fetches::Fetches;
 use crate::hedge::{HolderMonitor, ReadCost, iter_indexes};
+use crate::{ProgressTimer, Session};
 
 /// How often a read repeats the connections that have failed, if it cannot decode without them.
 const RECONNECT_COUNT_MAX: usize = 4;
@@ -47,6 +47,10 @@ pub(crate) struct StripeRead<'a> {
     failures: Vec<(u8, Error)>,
     /// A bit for each fragment that an earlier pass has hedged.
     pub late_indexes: u32,
+    /// A bit for each fragment that has arrived in any pass.
+    delivered_indexes: u32,
+    /// All passes share it. It runs from the first fetch, or from the last addition to `delivered_indexes`.
+    timer: Option<ProgressTimer>,
 }
 
 impl<'a> StripeRead<'a> {
@@ -54,7 +58,7 @@ impl<'a> StripeRead<'a> {
         if location.holders.len() != location.shape.get_width() {
             return Err(Error::Malformed(format!("the holders of {location:?} do not match its shape")));
         }
-        Ok(Self { session, scope, location, failures: Vec::new(), late_indexes: 0 })
+        Ok(Self { session, scope, location, failures: Vec::new(), late_indexes: 0, delivered_indexes: 0, timer: None })
     }
 
     /// Does not ask the holders that have failed already. The caller keeps the watchdog ticking.
@@ -64,56 +68,72 @@ impl<'a> StripeRead<'a> {
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
         // The caller repeats a read that fails soon. One that has waited in queues has used up that time.
         let has_waited = || was_recoverable && watchdog.get_active_time() >= start_time + RECONNECT_TIMEOUT;
-        // The timeout counts from the session's last progress, or from `start_time` if that is later.
-        let compute_deadline = || {
-            let progress_time = watchdog.get_active_time().saturating_sub(watchdog.get_stall_duration(start_time));
-            progress_time.saturating_add(self.session.shared.options.timeout)
-        };
-        let mut deadline = None;
         // In a saturated network, connects to healthy holders time out.
         for _ in 0..RECONNECT_COUNT_MAX {
-            if !matches!(result, Err(Error::DataUnreadable(_))) {
+            if !self.is_pass_needed(&result) {
                 break;
             }
             if has_waited() && !self.is_recoverable() {
-                let deadline = *deadline.get_or_insert_with(compute_deadline);
                 let failures = self.failures.clone();
-                match Box::pin(self.try_down_holders(ranges, deadline)).await {
+                match Box::pin(self.try_down_holders(ranges)).await {
                     // The holders get another attempt after their readmission.
-                    Err(Error::DataUnreadable(_)) => self.failures = failures,
-                    result => return result,
+                    result if self.is_pass_needed(&result) => self.failures = failures,
+                    result => return result.map_err(|error| self.add_failures(error)),
                 }
-                Box::pin(self.wait_for_readmission(deadline)).await;
+                Box::pin(self.wait_for_readmission()).await;
             }
             if !self.is_recoverable() || !(self.forget_disconnections() || has_waited()) {
                 break;
             }
             result = Box::pin(self.run_pass(ranges, DownHolders::Skip)).await;
         }
-        if matches!(result, Err(Error::DataUnreadable(_))) && self.session.find_down_indexes(self.location) != 0 {
-            result = Box::pin(self.try_down_holders(ranges, deadline.unwrap_or_else(compute_deadline))).await;
+        if self.is_pass_needed(&result) && self.session.find_down_indexes(self.location) != 0 {
+            result = Box::pin(self.try_down_holders(ranges)).await;
         }
         result.map_err(|error| self.add_failures(error))
+    }
+
+    fn is_pass_needed<T>(&self, result: &Result<T>) -> bool {
+        matches!(result, Err(Error::DataUnreadable(_))) && !self.is_expired(Duration::MAX)
+    }
+
+    fn is_expired(&self, silence: Duration) -> bool {
+        self.timer.is_some_and(|timer| timer.is_expired(self.session.get_times(), silence))
+    }
+
+    /// Fails if the holders of `pending_indexes` have used up the timeout, although their requests are newer.
+    fn check_timeout(&mut self, pending_indexes: u32) -> Result<()> {
+        let (session, placement) = (self.session, self.session.get_placement());
+        let holders = iter_indexes(pending_indexes).map(|index| self.location.holders[usize::from(index)]);
+        let silence = holders.filter_map(|holder| session.get_receive_age(&placement, holder)).min();
+        if !self.is_expired(silence.unwrap_or(Duration::MAX)) {
+            return Ok(());
+        }
+        for index in iter_indexes(pending_indexes) {
+            self.record_failure(index, Error::Unavailable("it did not answer".into()))?;
+        }
+        let (stripe, timeout) = (self.location.id, session.shared.options.timeout);
+        Err(Error::DataUnreadable(format!("too few fragments of stripe {stripe} arrived within timeout={timeout:?}")))
     }
 
     fn is_recoverable(&self) -> bool {
         self.location.shape.can_decode_without(self.session.find_down_indexes(self.location))
     }
 
-    /// Asks all holders at once. Until `deadline`, in active time, the down ones may be as late as the others.
-    async fn try_down_holders(&mut self, ranges: &[Span], deadline: Duration) -> Result<Vec<Vec<Bytes>>> {
+    /// Asks all holders at once. The down ones may be as late as the others.
+    async fn try_down_holders(&mut self, ranges: &[Span]) -> Result<Vec<Vec<Bytes>>> {
         let down_indexes = self.session.find_down_indexes(self.location);
         // The map that marked a holder down has also closed its connection.
         self.failures
             .retain(|(index, error)| down_indexes & 1 << index == 0 || !matches!(error, Error::Disconnected { .. }));
-        let _required_holders = self.session.shared.watchdog.require_holders(&self.location.holders, deadline);
+        let _required_holders = self.session.shared.watchdog.require_holders(&self.location.holders);
         self.run_pass(ranges, DownHolders::Try).await
     }
 
-    /// Waits until enough holders are up, since congestion may have marked them down. `deadline` is in active time.
-    async fn wait_for_readmission(&self, deadline: Duration) {
+    /// Waits until enough holders are up, since congestion may have marked them down.
+    async fn wait_for_readmission(&self) {
         let shared = &*self.session.shared;
-        while !self.is_recoverable() && shared.watchdog.get_active_time() < deadline {
+        while !self.is_recoverable() && !self.is_expired(Duration::MAX) {
             self.session.request_map(epochstore_protocol::MapVersion(0));
             shared.events.notified().await;
         }
@@ -154,15 +174,26 @@ impl<'a> StripeRead<'a> {
 
         let mut fetches = Fetches::start(session, scope, location, plans);
         monitor.record_start();
+        let is_repeated = self.timer.is_some();
+        self.timer.get_or_insert_with(|| session.start_timer());
         loop {
             if self.has_failures() {
                 fetches.await_all_replies();
             }
-            if let Some((plan, reply)) = monitor.wait_for_reply(&mut fetches).await
-                && let Err(error) = reply.and_then(|reply| reader.handle_fetch(&plan, reply.payload))
-            {
-                reader.mark_unavailable(plan.index);
-                self.record_failure(plan.index, error)?;
+            match monitor.wait_for_reply(&mut fetches).await {
+                Some((plan, reply)) => match reply.and_then(|reply| reader.handle_fetch(&plan, reply.payload)) {
+                    Ok(()) if self.delivered_indexes & 1 << plan.index == 0 => {
+                        self.delivered_indexes |= 1 << plan.index;
+                        self.timer = Some(session.start_timer());
+                    }
+                    Ok(()) => {}
+                    Err(error) => {
+                        reader.mark_unavailable(plan.index);
+                        self.record_failure(plan.index, error)?;
+                    }
+                },
+                None if is_repeated => self.check_timeout(fetches.get_pending_indexes())?,
+                None => {}
             }
             if let Some(result) = reader.poll_result() {
                 return result.inspect(|_| monitor.record_completion(fetches.get_pending_indexes()));

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use crate::Session;
 use crate::map_check::MapCheck;
 use crate::session::Shared;
-use crate::timeout::{QUEUE_WAIT_MIN, compute_added_queue_time};
+use crate::timeout::{ProgressTimer, QUEUE_WAIT_MIN, SessionTimes, compute_added_queue_time};
 
 /// The interval of the ticks is half of the time since the last request, within these bounds.
 const TICK_INTERVAL_MIN: Duration = Duration::from_millis(200);
@@ -50,11 +50,7 @@ pub(crate) const SILENT_SERVER_COUNT_MAX: usize = 3;
 pub(crate) type LaggingServers = Arc<[ServerId]>;
 
 /// The holders of a stripe that a read cannot decode without the down ones.
-pub(crate) struct RequiredHolders {
-    holders: Vec<ServerId>,
-    /// In active time.
-    deadline: Duration,
-}
+pub(crate) struct RequiredHolders(Vec<ServerId>);
 
 /// Active time. Only the tick task changes it.
 struct ActiveClock {
@@ -163,17 +159,6 @@ impl Watchdog {
         self.clock.extend_limit(interval + TICK_DELAY_MAX);
     }
 
-    /// See [`crate::timeout`].
-    pub fn get_queue_time(&self) -> Duration {
-        Duration::from_millis(self.queue_milliseconds.load(Ordering::Relaxed))
-    }
-
-    /// Returns for how long no holder or leader has served a request, counted from `start_time` at the earliest.
-    pub fn get_stall_duration(&self, start_time: Duration) -> Duration {
-        let progress_time = Duration::from_millis(self.progress_milliseconds.load(Ordering::Relaxed));
-        self.get_active_time().saturating_sub(start_time.max(progress_time))
-    }
-
     pub fn record_progress(&self) {
         let now = self.clock.get_milliseconds();
         if now >= self.progress_milliseconds.load(Ordering::Relaxed) + PROGRESS_RESOLUTION_MILLISECONDS {
@@ -190,9 +175,9 @@ impl Watchdog {
         self.lagging_servers.read().clone()
     }
 
-    /// Keeps silent connections to `holders` open although they are down, until `deadline` or until the result is dropped.
-    pub fn require_holders(&self, holders: &[ServerId], deadline: Duration) -> Arc<RequiredHolders> {
-        let required = Arc::new(RequiredHolders { holders: holders.to_vec(), deadline });
+    /// Keeps silent connections to `holders` open although they are down, until the result is dropped.
+    pub fn require_holders(&self, holders: &[ServerId]) -> Arc<RequiredHolders> {
+        let required = Arc::new(RequiredHolders(holders.to_vec()));
         let mut entries = self.required_holders.lock();
         entries.retain(|entry| entry.strong_count() > 0);
         entries.push(Arc::downgrade(&required));
@@ -200,8 +185,7 @@ impl Watchdog {
     }
 
     fn is_holder_required(&self, server: ServerId) -> bool {
-        let (now, entries) = (self.get_active_time(), self.required_holders.lock());
-        entries.iter().filter_map(Weak::upgrade).any(|entry| now < entry.deadline && entry.holders.contains(&server))
+        self.required_holders.lock().iter().filter_map(Weak::upgrade).any(|entry| entry.0.contains(&server))
     }
 
     /// Returns whether the tick task must exit, and if so lets the next activity start another.
@@ -230,6 +214,21 @@ impl Session {
     /// Returns a clock that advances only while this process runs and an operation of this session is active.
     pub fn get_active_time(&self) -> Duration {
         self.shared.watchdog.get_active_time()
+    }
+
+    /// Reads the clocks of a [`ProgressTimer`].
+    pub fn get_times(&self) -> SessionTimes {
+        let Watchdog { queue_milliseconds, progress_milliseconds, .. } = &self.shared.watchdog;
+        SessionTimes {
+            active_time: self.get_active_time(),
+            queue_time: Duration::from_millis(queue_milliseconds.load(Ordering::Relaxed)),
+            progress_time: Duration::from_millis(progress_milliseconds.load(Ordering::Relaxed)),
+        }
+    }
+
+    /// Starts a wait with this session's timeout.
+    pub fn start_timer(&self) -> ProgressTimer {
+        ProgressTimer::new(self.shared.options.timeout, self.get_times())
     }
 
     /// Sleeps for `delay`, during which the active time advances.
@@ -274,7 +273,8 @@ impl Session {
                 () = watchdog.wait_for_tick(&mut timer) => {}
             }
             let now = watchdog.get_active_time();
-            let answer_delay = self.shared.data_connections.take_longest_answer_delay();
+            let answer_delay = (self.shared.data_connections.take_longest_answer_delay())
+                .max(self.shared.control_connector.take_longest_answer_delay());
             let is_reported = self.shared.data_connections.take_progress_report()
                 || self.shared.control_connector.is_host_congested();
             let wait_duration = if is_reported { answer_delay.max(PROGRESS_INTERVAL_MAX) } else { answer_delay };

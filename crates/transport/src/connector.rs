@@ -5,6 +5,7 @@
 
 mod abandonment;
 mod offer;
+mod replacement;
 mod requests;
 mod silence;
 mod simulated;
@@ -19,7 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, HistoryStamp, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, PoolMap, Request, Response, Result, decode,
+    Error, HistoryStamp, MAP_WAIT_TIMEOUT_MAX, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, PoolMap, Request, Response,
+    Result, decode,
 };
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
@@ -125,6 +127,7 @@ struct Connection {
     is_closed: AtomicBool,
     closed: Notify,
     silence: Notify,
+    replacement_requested: Notify,
     offer_cancelled: Notify,
 }
 
@@ -387,6 +390,7 @@ impl Connection {
             is_closed: AtomicBool::new(false),
             closed: Notify::new(),
             silence: Notify::new(),
+            replacement_requested: Notify::new(),
             offer_cancelled: Notify::new(),
         }
     }
@@ -425,6 +429,9 @@ impl Connection {
             requests.outstanding.add_held_request(request_id, sender);
         } else {
             requests.outstanding.add_request(request_id, sender, payload_bytes);
+        }
+        if let &Request::WaitForMap { timeout, .. } = request {
+            requests.outstanding.exclude_hold_duration(request_id, timeout.min(MAP_WAIT_TIMEOUT_MAX));
         }
         if let Some(offer) = offer {
             requests.outstanding.set_offer(request_id, offer.clone());
@@ -548,6 +555,7 @@ impl ConnectionTask {
             error = self.dialer.siblings.tunnel_routes.wait_for_route_failure(proxy, stream) => Err(error),
             Err(error) = self.connection.watch_silence(stream) => Err(error),
             error = self.connection.wait_for_abandonment(stream) => Err(error),
+            error = self.wait_for_replacement() => Err(error),
         }
     }
 
@@ -557,7 +565,8 @@ impl ConnectionTask {
             connect_address(proxy_address.unwrap_or(address), credential.claims.role, size).await?;
         self.dialer.siblings.retransmission_bounds.prepare_handshake(&stream);
         set_reset_on_close(&stream, true);
-        if proxy_address.is_none() {
+        // The test of a replacement must not end the silence of the open connection.
+        if proxy_address.is_none() && self.connection.requests.lock().receive_time.is_none() {
             let mut requests = self.connection.requests.lock();
             self.record_answer(requests.outstanding.find_first_send_time());
             requests.wait_start_time = Instant::now();

@@ -53,7 +53,10 @@ pub use resolver::{
 };
 pub use responder::{ReplyObserver, Responder};
 pub use server::{Service, serve};
-pub use socket::{LARGE_PACKET_BYTES, bind_datagram_socket, bind_listener, configure_stream, is_send_buffer_congested};
+pub use socket::{
+    LARGE_PACKET_BYTES, bind_datagram_socket, bind_listener, configure_stream, is_send_buffer_congested,
+    send_reserved_datagram,
+};
 pub use thread::{create_thread_builder, get_thread_stack_bytes};
 pub use timer::KernelTimer;
 pub use unread_payload::UnreadPayload;

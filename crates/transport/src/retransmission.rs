@@ -95,10 +95,12 @@ impl RetransmissionBounds {
         is_due
     }
 
-    /// Applies a raised bound to a connection whose handshake is about to begin.
+    /// Applies a raised bound to a connection whose handshake is about to begin. Its first round trip may show the queue.
     pub fn prepare_handshake(&self, stream: &TcpStream) {
+        self.record_delay(measure_round_trip(stream).0);
         if let Some(bound) = self.get_raised_bound() {
             set_retransmission_bounds(stream, TIMEOUT_MIN_RANGE.end..bound.timeout);
+            extend_user_timeout(stream, bound.timeout);
         }
     }
 

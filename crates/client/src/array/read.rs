@@ -295,7 +295,7 @@ impl Array {
     ) -> Result<()> {
         loop {
             let mut is_delivered = vec![false; reads.len()];
-            let (failed_index, error) = match self.fetch_until_failure(&reads, &mut is_delivered, sink).await {
+            let (failed_index, error) = match self.fetch_until_failure(view, &reads, &mut is_delivered, sink).await {
                 Ok(()) => return Ok(()),
                 Err(failure @ (_, Error::DataUnreadable(_))) => failure,
                 Err((_, error)) => return Err(error),
@@ -315,6 +315,7 @@ impl Array {
     /// Stops at the first error, so that the timeouts of many stripes do not add up, and returns its stripe's index.
     async fn fetch_until_failure(
         &self,
+        view: &mut View<'_>,
         reads: &[StripeRead],
         is_delivered: &mut [bool],
         sink: &mut impl Sink,
@@ -324,6 +325,7 @@ impl Array {
         while let Some((index, result)) = fetches.next().await {
             result.map_err(|error| (index, error))?.deliver_parts(&reads[index].parts, sink);
             is_delivered[index] = true;
+            view.record_progress();
         }
         Ok(())
     }

@@ -198,12 +198,12 @@ impl Session {
                 continue;
             }
             if !plan.stripes.iter_mut().all(|stripe| stripe.apply_placement(&placement)) {
-                let store_start_time = shared.watchdog.get_active_time();
+                let store_start = self.get_times();
                 match self.store_stripes(&mut plan.stripes, std::mem::replace(&mut admission, Admission::Repair)).await
                 {
-                    Ok(()) => retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time),
+                    Ok(()) => retrier.exclude_time_since(store_start),
                     Err(StoreError::PayloadTooLarge) => {
-                        retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time);
+                        retrier.exclude_time_since(store_start);
                         (plan, admission) = self.plan_again(batch, start_time, &history)?
                     }
                     Err(StoreError::Failed(error)) => match last_request.clone().filter(|_| history.may_be_applied()) {
@@ -222,9 +222,9 @@ impl Session {
                 continue;
             }
             if let Some(predecessor) = predecessor.take() {
-                let wait_start_time = shared.watchdog.get_active_time();
+                let wait_start = self.get_times();
                 predecessor.await?;
-                retrier.exclude_duration(shared.watchdog.get_active_time() - wait_start_time);
+                retrier.exclude_time_since(wait_start);
                 continue;
             }
             // Only the leader can give the verdict on an attempt that may have been applied.

@@ -176,6 +176,21 @@ async fn a_read_fails_if_its_down_holders_stay_silent() {
 }
 
 #[tokio::test]
+async fn the_passes_of_a_read_share_one_timeout() {
+    let timeout = std::time::Duration::from_secs(4);
+    let stripe = StoredStripe::store(SessionOptions { timeout, ..Default::default() }).await;
+    let holders = &stripe.location.holders[..3];
+    stripe.pool.lock_state().is_detection_enabled = false;
+    holders.iter().for_each(|&holder| stripe.pool.pause_server(holder));
+    stripe.pool.lock_state().mark_down(holders[0]);
+    stripe.session.refresh_map().await.unwrap();
+    let start_time = stripe.session.get_active_time();
+    assert!(matches!(stripe.verify_range(0, PAYLOAD_BYTES).await, Err(Error::DataUnreadable(_))));
+    let duration = stripe.session.get_active_time() - start_time;
+    assert!((timeout..2 * timeout).contains(&duration), "{duration:?}");
+}
+
+#[tokio::test]
 async fn without_hedging_a_read_stops_waiting_for_a_holder_that_is_marked_down() {
     let options = SessionOptions { hedge_delay: None, timeout: std::time::Duration::MAX, ..Default::default() };
     let stripe = StoredStripe::store(options).await;

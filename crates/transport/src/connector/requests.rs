@@ -1,5 +1,7 @@
 //! The unanswered requests of one client connection, and which of their payloads need a grant.
 
+use std::time::Duration;
+
 use epochstore_protocol::Result;
 use foldhash::HashMap;
 use tokio::sync::oneshot;
@@ -80,6 +82,11 @@ impl OutstandingRequests {
     pub fn add_held_request(&mut self, request_id: u64, sender: ReplySender) {
         self.held_count += 1;
         self.requests.insert(request_id, (sender, PayloadState::Held, Instant::now()));
+    }
+
+    /// Omits the time for which the server may hold a request from the delay of its answer.
+    pub fn exclude_hold_duration(&mut self, request_id: u64, duration: Duration) {
+        self.requests.entry(request_id).and_modify(|(_, _, send_time)| *send_time += duration);
     }
 
     pub fn add_announcement(&mut self, request_id: u64, sender: ReplySender, payload: Payload) {
