@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{
     CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Mutation, Result, ServerInstance,
     sum_stored_bytes,
@@ -22,6 +23,8 @@ use crate::state::are_receipts_valid;
 
 /// Upper bound of the commits that wait for votes.
 const PREPARATION_COUNT_MAX: usize = 1 << 14;
+/// An attempt that has timed out in its wait for votes keeps its intents this long, which covers a late client's retry.
+const RETRY_TIMEOUT: Duration = RECONNECT_TIMEOUT;
 /// Upper bound of the leaders that one unanswered message has pinged.
 const PINGED_LEADER_COUNT_MAX: usize = 4;
 /// Upper bound of the groups that an error message names.
@@ -32,6 +35,7 @@ pub(super) struct Coordinator {
     preparations: BTreeMap<CommitId, Preparation>,
     /// The commits that have all votes but no outcome yet, with the time from which they count as idle.
     pending_decisions: BTreeMap<CommitId, Duration>,
+    awaited_retries: BTreeMap<CommitId, AwaitedRetry>,
     resolutions: BTreeMap<CommitId, Resolution>,
     /// Decisions that every participant has applied. They are dropped in one entry at the next check.
     finished: Vec<CommitId>,
@@ -58,8 +62,17 @@ struct Preparation {
     is_bulk_removal: bool,
     participants: Vec<GroupId>,
     awaited_parts: BTreeMap<GroupId, CommitPart>,
+    /// The votes so far.
+    proposals: BTreeMap<GroupId, Epoch>,
     start_time: Duration,
     send_time: Duration,
+}
+
+/// A commit whose client was told to retry, because votes are late.
+struct AwaitedRetry {
+    /// The next attempt receives them again, like delayed messages.
+    proposals: BTreeMap<GroupId, Epoch>,
+    idle_time: Duration,
 }
 
 /// A commit that is decided, and waits for participants to apply it.
@@ -75,6 +88,7 @@ impl Coordinator {
     pub fn is_idle(&self) -> bool {
         self.preparations.is_empty()
             && self.pending_decisions.is_empty()
+            && self.awaited_retries.is_empty()
             && self.resolutions.is_empty()
             && self.finished.is_empty()
     }
@@ -177,6 +191,7 @@ impl Leader {
             is_bulk_removal,
             participants,
             awaited_parts,
+            proposals: BTreeMap::new(),
             start_time: now,
             send_time: now,
         };
@@ -184,6 +199,11 @@ impl Leader {
         if let Some(superseded) = self.coordinator.preparations.insert(id, preparation) {
             context.count_rare_event("attempt superseded while it waited for votes");
             context.send_reply(superseded.token, Err(build_superseded_error(id)));
+        }
+        for (participant, proposal) in
+            self.coordinator.awaited_retries.remove(&id).into_iter().flat_map(|it| it.proposals)
+        {
+            self.handle_vote(participant, attempt, id, Ok(proposal), context);
         }
         Ok(())
     }
@@ -196,6 +216,9 @@ impl Leader {
         proposal: Result<Epoch>,
         context: &mut Context,
     ) {
+        if let Some((retry, &proposal)) = self.coordinator.awaited_retries.get_mut(&id).zip(proposal.as_ref().ok()) {
+            retry.proposals.insert(participant, proposal);
+        }
         let Some(preparation) = self.coordinator.preparations.get_mut(&id) else { return };
         if (proposal.is_err() && attempt != preparation.attempt)
             || preparation.awaited_parts.remove(&participant).is_none()
@@ -203,6 +226,7 @@ impl Leader {
             return;
         }
         if let Ok(proposal) = proposal {
+            preparation.proposals.insert(participant, proposal);
             let minimum_epoch = &mut preparation.own_part.header.minimum_epoch;
             *minimum_epoch = proposal.max(*minimum_epoch);
             if !preparation.awaited_parts.is_empty() {
@@ -282,7 +306,9 @@ impl Leader {
         let entry = match (state.get_outcome(id, &context.options), demand) {
             (Some(Err(Error::Expired { .. })), _) | (None, Demand::Abort) => Entry::Abort { id, error: Error::Aborted },
             (Some(_), _) => return self.send_verdict(inquiry, context),
-            (None, Demand::AbortIfIdle(_)) if !self.coordinator.is_attempt_active(id) => {
+            (None, Demand::AbortIfIdle(_))
+                if !self.coordinator.is_attempt_active(id) && !self.coordinator.awaited_retries.contains_key(&id) =>
+            {
                 Entry::Abort { id, error: Error::Aborted }
             }
             (None, Demand::Close(epoch) | Demand::AbortIfIdle(epoch)) if epoch > state.last_epoch => {
@@ -324,10 +350,15 @@ impl Leader {
     pub(super) fn check_coordinations(&mut self, retry_interval: Duration, context: &mut Context) {
         let (group, now) = (self.group, context.now.monotonic);
         let is_retry_due = |send_time| now >= send_time + retry_interval;
-        self.coordinator.preparations.retain(|_, preparation| {
+        self.coordinator.awaited_retries.retain(|_, retry| now < retry.idle_time);
+        self.coordinator.preparations.retain(|id, preparation| {
             if now >= preparation.start_time + TRANSACTION_WAIT_TIMEOUT {
                 let awaited = describe_groups(preparation.awaited_parts.keys(), context);
                 context.send_not_ready(preparation.token, group, format!("waiting for the votes of {awaited}"));
+                let proposals = std::mem::take(&mut preparation.proposals);
+                self.coordinator
+                    .awaited_retries
+                    .insert(*id, AwaitedRetry { proposals, idle_time: now + RETRY_TIMEOUT });
                 return false;
             }
             if is_retry_due(preparation.send_time) {

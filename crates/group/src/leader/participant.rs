@@ -15,7 +15,7 @@ use epochstore_protocol::{CommitId, Epoch, GroupId};
 
 use super::coordinator::describe_groups;
 use super::reads::Read;
-use super::{Leader, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
+use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::Entry;
 use crate::message::{Demand, InquiryRound, PrepareRequest, TransactionMessage};
@@ -45,8 +45,9 @@ struct IntentWatch {
     /// The highest round whose answer a latest read needs.
     required_round: u64,
     answered_round: u64,
+    /// From this time on, even an attempt that advances is aborted. It is `Duration::MAX` unless the intent blocks a commit.
     abort_time: Duration,
-    /// From this time on, a commit of lower priority needs the abort of an idle attempt.
+    /// From this time on, an idle attempt is aborted.
     idle_abort_time: Duration,
     send_time: Option<Duration>,
 }
@@ -75,12 +76,22 @@ impl IntentWatch {
         self.requested > self.closed || self.required_round > self.answered_round
     }
 
+    /// Notes that the intent blocks a commit. `timeout` applies while its attempt is active.
+    fn expedite_abort(&mut self, now: Duration, timeout: Duration) {
+        self.idle_abort_time = self.idle_abort_time.min(now + BLOCKING_INTENT_TIMEOUT);
+        self.abort_time = self.abort_time.min(now + timeout);
+    }
+
     fn send_inquiry(&mut self, group: GroupId, id: CommitId, round: InquiryRound, context: &mut Context) {
         let now = context.now.monotonic;
         self.send_time = Some(now);
         let demand = if now >= self.abort_time {
             Demand::Abort
         } else if now >= self.idle_abort_time {
+            if self.abort_time == Duration::MAX {
+                // Nothing waits for it, and the intents of all ranks can wait for one late group.
+                self.idle_abort_time = now + TRANSACTION_RETRY_INTERVAL;
+            }
             Demand::AbortIfIdle(self.requested)
         } else {
             Demand::Close(self.requested)
@@ -162,8 +173,8 @@ impl Leader {
                 requested: intent.proposal,
                 required_round: 0,
                 answered_round: 0,
-                abort_time: context.now.monotonic + context.options.intent_timeout,
-                idle_abort_time: Duration::MAX,
+                abort_time: Duration::MAX,
+                idle_abort_time: context.now.monotonic + context.options.intent_timeout,
                 send_time: None,
             });
         }
@@ -175,8 +186,8 @@ impl Leader {
             if let Some(watch) = self.participant.watches.get_mut(id) {
                 let has_precedence =
                     self.replica.state.index.get_intent(*id).is_some_and(|held| held.get_priority() > priority);
-                let abort_time = if has_precedence { &mut watch.idle_abort_time } else { &mut watch.abort_time };
-                *abort_time = (context.now.monotonic + BLOCKING_INTENT_TIMEOUT).min(*abort_time);
+                let timeout = if has_precedence { context.options.intent_timeout } else { BLOCKING_INTENT_TIMEOUT };
+                watch.expedite_abort(context.now.monotonic, timeout);
             }
         }
     }
@@ -185,7 +196,7 @@ impl Leader {
     pub(super) fn expedite_idle_intents(&mut self, intents: &[CommitId], context: &Context) {
         for id in intents {
             if let Some(watch) = self.participant.watches.get_mut(id) {
-                watch.idle_abort_time = watch.idle_abort_time.min(context.now.monotonic + BLOCKING_INTENT_TIMEOUT);
+                watch.expedite_abort(context.now.monotonic, context.options.intent_timeout);
             }
         }
     }

@@ -318,3 +318,20 @@ fn a_container_rollback_passes_a_concurrent_array_rollback_in_one_attempt() {
     let [token, _] = [&rollback, &array_rollback].map(|commit| cluster.submit_commit(commit));
     cluster.wait_for_reply(token).unwrap();
 }
+
+#[test]
+fn an_intent_outlasts_its_timeout_while_its_commit_waits_for_a_late_vote() {
+    let mut cluster = Cluster::start_with(1, |options| options.intent_timeout = Duration::from_secs(2));
+    let prompt_servers = [cluster.get_replicas(FIRST), cluster.get_replicas(SECOND)].concat();
+    let find_late_replica = |group| {
+        let server = cluster.get_replicas(group).into_iter().find(|server| !prompt_servers.contains(server))?;
+        Some((group, server))
+    };
+    let (late_group, late_server) = cluster.list_groups().into_iter().find_map(find_late_replica).unwrap();
+    cluster.get_server(late_server).disk_delay = Duration::from_secs(7);
+    let commit = cluster.build_commit(&[FIRST, SECOND, late_group], 1);
+    assert!(matches!(cluster.commit(&commit), Err(Error::GroupNotReady { .. })));
+    // The retry of a late client.
+    cluster.run_for(Duration::from_secs(10));
+    retry_commit(&mut cluster, &mut commit.clone()).unwrap();
+}
