@@ -25,6 +25,8 @@ round. Each acknowledgment of a probe carries the sender's remaining time and th
 version counts that time from the creation of its probe. A lease thus never outlasts the one it came from, whichever servers are cut
 off together, and it adds no datagram. A server whose lease is 10 s old reads the catalog itself. So does every open of a container.
 
+From an age of 5 s, a server also pings the leader and a random peer once per second each, and accepts those answers [however late they are](bugs/network/late-holder-unreadable.md).
+
 A request costs one reading of the clock. A refusal is `Unavailable`, which clients retry.
 
 ## Without the pool service

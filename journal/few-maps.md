@@ -71,7 +71,7 @@ The control thread's wakeups over the whole run did not change: 61 and 63 per se
 - One permanently late server delays every return to 3 minutes after its verdict.
 - With `--slow-delay 1`, a new rack is late every 3 s, which is about the time of a verdict. Some index replica is then always late, and `begin` timed out in one run each before and after the policy.
 
-## A case that now fails
+## A case that then failed
 
 `late_rack_beside_excluded_server` passed before this policy, and failed in two of three runs on a loaded host with it. The late servers' round trip grew beyond 8 s, probably through the rebuild, so their access leases expired
-and a read that needed them failed. Accepting late grants of the lease still failed one of three runs, and was not kept. The case is an expected failure.
+and a read that needed them failed. Accepting late grants of the lease still failed one of three runs, and was not kept. [The fix](bugs/network/late-holder-unreadable.md) needed five further changes.

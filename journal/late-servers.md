@@ -21,7 +21,7 @@ the time in which the voter did not run. A suspect is pinged directly and throug
 The threshold is relative: four times the rounds that two thirds of the witnesses need. The first plan was a fixed 1 s with witnesses under 250 ms. In a
 pool whose healthy round trips are 0.5 s, that would never give a verdict. Above 1 s for the witnesses there is none, because a new map then only adds load.
 
-The budget is an eighth of the failure units, and two or three in a small pool. The large run had five late machines of 64.
+The budget is an eighth of the failure units, and two or three in a small pool. The large run had five late machines of 64. Lasting lateness now has [a larger one](bugs/network/late-votes.md).
 
 ## Down or slow
 
@@ -35,7 +35,7 @@ servers 2 s late, a read and a commit failed with `DataUnreadable` after 30 s. S
 |---|---|
 | a budget of two fragments | Not built. Further late servers would stall their groups again. |
 | clients and commits probe down servers | Not built. A server with a hung disk answers too, so a commit could replace a readable checkpoint by an unreadable one. |
-| readmit a late server as slow once three are down | Not built. Its delay is not measured while it is down, so it would be excluded as silent at once. |
+| readmit a late server as slow once three are down | Not built then. Its delay was not measured while it was down, so it would be excluded as silent at once. [It is now](bugs/network/suddenly-late-server.md). |
 | slow instead of down, where a stripe could get a third down holder | Chosen. A slow server has no index role and gets no new fragments, and its stored ones count. |
 
 The commit now takes 0.3 s. The read took 17 s in the first pool, with a queue that drops nothing; a full one passes no large packet. `late_servers_make_data_unreadable` tests the second. In `late_replicas_block_groups`, the second rack is now slow, and writes take 3.4 s.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::RESPONSE_TIMEOUT_MIN;
 
-/// Upper bound of the concurrent confirmations of each failure kind. Further reports are dropped, and come again. `Silent` has
-/// no bound, because many servers can be silent, and each of its confirmations takes seconds.
+/// Upper bound of the concurrent confirmations of each failure kind. Further reports are dropped, and come again. `Silent` and
+/// `Late` have no bound, because many servers can be silent, and each of its confirmations takes seconds.
 const CONFIRMATION_COUNT_MAX: usize = 16;
 /// How long a report of a broken link is remembered.
 const LINK_LIFETIME: Duration = Duration::from_secs(15);
@@ -78,7 +78,8 @@ impl SuspectTable {
     pub fn begin_confirmation(&mut self, suspect: ServerInstance, failure_kind: FailureKind) -> Option<Arc<()>> {
         self.confirmations.retain(|_, task| task.strong_count() > 0);
         let running_count = self.confirmations.keys().filter(|(_, kind)| *kind == failure_kind).count();
-        let is_admitted = (failure_kind == FailureKind::Silent || running_count < CONFIRMATION_COUNT_MAX)
+        let is_admitted = (matches!(failure_kind, FailureKind::Silent | FailureKind::Late)
+            || running_count < CONFIRMATION_COUNT_MAX)
             && !self.confirmations.contains_key(&(suspect, failure_kind));
         let guard = is_admitted.then(Arc::<()>::default)?;
         self.confirmations.insert((suspect, failure_kind), Arc::downgrade(&guard));
@@ -181,6 +182,12 @@ impl SuspectTable {
             Some(exclusion) => (now >= exclusion.readmission_time).then(|| exclusion.witnesses.clone()),
             None => Some(Vec::new()),
         }
+    }
+
+    /// Returns whether a late answer refutes the last exclusion of `instance`, and its delay has ended.
+    pub fn is_late_return_allowed(&self, now: Duration, instance: ServerInstance) -> bool {
+        let exclusion = self.exclusions.get(&instance.server).filter(|exclusion| exclusion.instance == instance);
+        exclusion.is_none_or(|it| it.failure_kind == FailureKind::Silent && now >= it.readmission_time)
     }
 
     /// Returns whether the last exclusion of `instance` was for lateness.

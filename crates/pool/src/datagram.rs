@@ -8,12 +8,12 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_membership::{DelaySamples, OutageMessage, Ping};
+use epochstore_membership::{DelaySamples, FailureKind, OutageMessage, Ping};
 use epochstore_protocol::{
     ClockReading, Incarnation, MapVersion, PoolMap, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode,
     define_threshold, encode, get_monotonic_time,
 };
-use epochstore_transport::{confirm_address, is_send_buffer_congested, resolve_host};
+use epochstore_transport::{confirm_address, is_send_buffer_congested, resolve_host, send_reserved_datagram};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ use crate::view::{LeaderHint, Update, Versions};
 /// A larger update is left out, so that a datagram fits into one Ethernet frame. The receiver fetches it over TCP.
 const DATAGRAM_BYTES_MAX: Threshold<usize> = define_threshold!(1400, 0..=150);
 const RECEIVE_BUFFER_BYTES: usize = 2048;
+/// The least interval of the answers to the leader's pings that use the reserve of the send buffer.
+const RESERVED_ANSWER_INTERVAL: Duration = Duration::from_millis(500);
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +83,16 @@ pub(crate) struct DatagramSocket {
     is_ipv4: bool,
     /// By the nonce of each live `Probe`.
     probes: Mutex<HashMap<u64, ProbeState>>,
+    reserved_answer_time: Mutex<Option<Instant>>,
+}
+
+/// What happens to a datagram while a late link keeps the send buffer full.
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    /// It is dropped.
+    Normal,
+    /// It uses a reserve. The few datagrams per second that keep a late server in service do.
+    Reserved,
 }
 
 struct ProbeState {
@@ -100,7 +112,7 @@ pub(crate) struct ProbeAnswer {
 impl DatagramSocket {
     pub fn new(socket: UdpSocket) -> Self {
         let is_ipv4 = socket.local_addr().is_ok_and(|address| address.is_ipv4());
-        Self { socket, is_ipv4, probes: Mutex::default() }
+        Self { socket, is_ipv4, probes: Mutex::default(), reserved_answer_time: Mutex::default() }
     }
 
     /// Returns `None` if this socket cannot reach `address`. A dual-stack socket reaches an IPv4 host under its mapped address.
@@ -118,9 +130,22 @@ impl DatagramSocket {
         is_send_buffer_congested(&self.socket)
     }
 
+    fn choose_answer_priority(&self, is_for_leader: bool) -> Priority {
+        let mut answer_time = self.reserved_answer_time.lock();
+        if !is_for_leader || answer_time.is_some_and(|time| time.elapsed() < RESERVED_ANSWER_INTERVAL) {
+            return Priority::Normal;
+        }
+        *answer_time = Some(Instant::now());
+        Priority::Reserved
+    }
+
     /// A datagram that cannot be sent counts as lost.
-    fn send_bytes(&self, bytes: &[u8], address: SocketAddr) {
-        if let Err(error) = self.socket.send_to(bytes, address) {
+    fn send_bytes(&self, bytes: &[u8], address: SocketAddr, priority: Priority) {
+        let result = match priority {
+            Priority::Normal => self.socket.send_to(bytes, address),
+            Priority::Reserved => send_reserved_datagram(&self.socket, bytes, address),
+        };
+        if let Err(error) = result {
             tracing::debug!(%address, %error, "cannot send a datagram");
         }
     }
@@ -145,6 +170,11 @@ impl<'a> Probe<'a> {
 
     pub fn send_ping(&self, target: &str) {
         send_ping_to_address(self.node, self.nonce, target, None);
+    }
+
+    pub fn send_reserved_ping(&self, target: &str) {
+        let body = Body::Ping { nonce: self.nonce, target: target.into(), origin: None };
+        send_with_priority(self.node, [target], body, Priority::Reserved);
     }
 
     pub fn send_indirect_ping(&self, relay: &str, target: &str) {
@@ -215,6 +245,15 @@ pub(crate) fn send_datagram(node: &Arc<Node>, address: &str, body: Body) {
 
 /// Never waits: a host name is resolved in the background.
 pub(crate) fn send_to_all<'a>(node: &Arc<Node>, addresses: impl IntoIterator<Item = &'a str>, body: Body) {
+    send_with_priority(node, addresses, body, Priority::Normal);
+}
+
+pub(crate) fn send_with_priority<'a>(
+    node: &Arc<Node>,
+    addresses: impl IntoIterator<Item = &'a str>,
+    body: Body,
+    priority: Priority,
+) {
     let is_measurement_answer =
         matches!(body, Body::Speed(SpeedMessage::Answer { .. }) | Body::Outage(OutageMessage::Answer { .. }));
     if is_measurement_answer && node.socket.is_congested() {
@@ -222,21 +261,21 @@ pub(crate) fn send_to_all<'a>(node: &Arc<Node>, addresses: impl IntoIterator<Ite
     }
     let bytes = seal_body(node, body);
     for address in addresses {
-        if resolve_and_send(node, address, &bytes).now_or_never().is_none() {
+        if resolve_and_send(node, address, &bytes, priority).now_or_never().is_none() {
             let (node, address, bytes) = (node.clone(), address.to_owned(), bytes.clone());
-            tokio::spawn(async move { resolve_and_send(&node, &address, &bytes).await });
+            tokio::spawn(async move { resolve_and_send(&node, &address, &bytes, priority).await });
         }
     }
 }
 
 /// A datagram to a host that cannot be resolved counts as lost.
-async fn resolve_and_send(node: &Node, address: &str, bytes: &[u8]) {
+async fn resolve_and_send(node: &Node, address: &str, bytes: &[u8], priority: Priority) {
     let host = resolve_host(address).await.unwrap_or_default();
     let convert = |&address: &SocketAddr| node.socket.convert_destination(address);
     // Until one of a name's addresses has answered, any of them may be the only one that works.
     let is_known = host.is_first_current && host.addresses.first().and_then(convert).is_some();
     for destination in host.addresses.iter().filter_map(convert).take(if is_known { 1 } else { usize::MAX }) {
-        node.socket.send_bytes(bytes, destination);
+        node.socket.send_bytes(bytes, destination, priority);
     }
 }
 
@@ -275,7 +314,9 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
     let is_update_accepted = incarnation.is_some() || !note_unlisted_server(node, &sender, versions);
     let send_acknowledgment = |address, nonce, origin| {
         let grant = access_lease::create_grant(node);
-        node.socket.send_bytes(&seal_body(node, Body::Acknowledgment { nonce, origin, grant }), address);
+        let is_for_leader = address == source && node.view.get_leader().is_some_and(|leader| leader.address == sender);
+        let priority = node.socket.choose_answer_priority(is_for_leader);
+        node.socket.send_bytes(&seal_body(node, Body::Acknowledgment { nonce, origin, grant }), address, priority);
     };
     match body {
         Body::Ping { nonce, target, origin } if target == node.get_address() => {
@@ -304,6 +345,9 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         }
         Body::Announcement(update) if is_update_accepted => node.view.offer_update(update, &sender),
         Body::Announcement(_) => {}
+        Body::Report(Report { reporter, suspect, failure_kind: FailureKind::Late, .. }) if reporter == suspect => {
+            detector::receive_own_report(node, suspect);
+        }
         Body::Report(report) => detector::receive_report(node, report),
         Body::Heartbeat(server) => detector::receive_heartbeat(node, server),
         Body::Outage(message) => detector::handle_outage_message(node, &sender, message),
@@ -311,7 +355,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::Speed(message) => speed::handle_message(node, &node.socket.socket, &sender, message),
         Body::ClockRequest { nonce } => {
             let reading = node.timekeeper.clock.update_clock(|clock, now| clock.get_reading(now));
-            node.socket.send_bytes(&seal_body(node, Body::ClockReply { nonce, reading }), source);
+            node.socket.send_bytes(&seal_body(node, Body::ClockReply { nonce, reading }), source, Priority::Normal);
         }
         Body::ClockReply { nonce, reading } => node.timekeeper.record_reading(&sender, nonce, reading),
     }

@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{PoolMap, Result, Threshold, define_threshold};
+use epochstore_protocol::timeouts::ACCESS_LEASE_DURATION;
+use epochstore_protocol::{Error, PoolMap, Result, Threshold, define_threshold};
+use tokio::task::JoinHandle;
 
 use crate::datagram::{Body, send_to_all};
 use crate::message::{PeerRequest, call_peer};
@@ -18,7 +20,10 @@ use crate::view::LeaderHint;
 const SUCCESSOR_COUNT: usize = 4;
 /// Two failures can disconnect the de Bruijn graphs of 6, 8 and 12 servers, so in a small pool each tells all.
 const COMPLETE_GRAPH_SERVER_COUNT_MAX: Threshold<usize> = define_threshold!(12, 4..=4);
+/// A fetch moves on to the next peer after this long.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// One further fetch then continues beside the others. It covers three round trips of the latest server that can serve.
+const LATE_FETCH_TIMEOUT: Duration = ACCESS_LEASE_DURATION.saturating_mul(3);
 /// Upper bound of the connections that stay open for fetching.
 const SOURCE_COUNT_MAX: usize = SUCCESSOR_COUNT;
 
@@ -58,6 +63,7 @@ pub(crate) async fn fetch_updates(node: Arc<Node>) -> Result<()> {
     let connector = node.create_connector();
     let mut sources = VecDeque::<String>::new();
     let mut newer_peers = node.newer_peer.subscribe();
+    let mut late_fetch: Option<JoinHandle<()>> = None;
     while newer_peers.changed().await.is_ok() {
         let (address, versions) = newer_peers.borrow_and_update().clone();
         let known = node.view.get_versions();
@@ -75,10 +81,21 @@ pub(crate) async fn fetch_updates(node: Arc<Node>) -> Result<()> {
         }
         match call_peer(&connector, &address, &PeerRequest::GetUpdate(known), FETCH_TIMEOUT).await {
             Ok(update) => node.view.offer_update(update, &address),
+            Err(Error::Unavailable(_)) if late_fetch.as_ref().is_none_or(JoinHandle::is_finished) => {
+                late_fetch = Some(tokio::spawn(fetch_late_update(node.clone(), address)));
+            }
             Err(error) => tracing::debug!(address, %error, "cannot fetch an update"),
         }
     }
     Ok(())
+}
+
+async fn fetch_late_update(node: Arc<Node>, address: String) {
+    let request = PeerRequest::GetUpdate(node.view.get_versions());
+    match call_peer(&node.create_connector(), &address, &request, LATE_FETCH_TIMEOUT).await {
+        Ok(update) => node.view.offer_update(update, &address),
+        Err(error) => tracing::debug!(address, %error, "cannot fetch an update"),
+    }
 }
 
 #[cfg(test)]

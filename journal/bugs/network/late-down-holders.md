@@ -18,7 +18,6 @@ Limiting the verdict on silence by the parities was rejected. It cannot tell a l
 
 **Cost.** If too many holders are down and silent, one attempt takes 12 s instead of 1 s. The call repeats its attempts within its timeout, as before.
 
-**Still open.** A holder whose round trip exceeds about 8 s loses its access lease, and a connection that is silent for 12 s is replaced. In `late_server_beside_heavy_rack` the delay grows that far, and some runs still fail.
-Accepting lease grants for 20 s after their ping was tried and removed: with a delay of 9 s it kept the lease in only three of five runs, and that case still failed in one of three.
+Round trips above 8 s needed [further fixes](late-holder-unreadable.md).
 
 **Tests.** `read_uses_late_down_holders`, and `a_read_waits_for_whichever_down_holder_answers_late`.

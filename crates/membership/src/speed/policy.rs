@@ -26,6 +26,8 @@ const MARK_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const MARK_INTERVAL_MAX: Duration = Duration::from_secs(8);
 /// A late index replica delays every commit of its groups, so it waits no longer than this.
 const LATE_MARK_INTERVAL_MAX: Duration = Duration::from_secs(2);
+/// Beyond the budget of late units, a server becomes slow only once its verdict has lasted this long.
+const LASTING_LATENESS_MIN: Duration = Duration::from_secs(10);
 /// The interval is the minimum again after this long without such a version.
 const MARK_INTERVAL_LIFETIME: Duration = Duration::from_secs(30);
 /// A late server may be prompt only because it has no load. It stays slow for a time that grows with each relapse.
@@ -60,6 +62,12 @@ impl SlowReason {
     /// Returns whether a test without the clients' load shows a recovery. A starved host passes those of its link and delay.
     fn is_test_reliable(self) -> bool {
         self == Self::Reported(SlowCause::PacketLoss) || matches!(self, Self::Reported(_)) && !self.can_be_common()
+    }
+
+    /// Returns whether a server that is slow for this reason counts against a report of `cause`. Lateness has a limit of its
+    /// own, and a lossy link fails calls, so it must not wait for the holds of other servers.
+    fn shares_limit(self, cause: SlowCause) -> bool {
+        self != Self::Late && (cause != SlowCause::PacketLoss || self == Self::Reported(cause))
     }
 
     /// A full member stops all writes, so it waits for nothing.
@@ -156,6 +164,11 @@ impl SpeedPolicy {
         }
     }
 
+    /// Notes that `instance` is late while it is down, so that it is readmitted as slow.
+    pub fn record_late_arrival(&mut self, now: Duration, instance: ServerInstance) {
+        self.begin_period(now, instance, SlowReason::Late);
+    }
+
     fn record_request(&mut self, now: Duration, map: &PoolMap, server: ServerId, reason: Option<SlowReason>) {
         let Some((entry, instance)) = map.get_server(server).zip(map.get_instance(server)) else { return };
         if !entry.state.is_up() || map.is_in_maintenance(server) && reason != Some(SlowReason::Late) {
@@ -219,14 +232,22 @@ impl SpeedPolicy {
         let requests = Vec::from_iter(requests);
         let late_servers = Vec::from_iter(requests.iter().filter(|it| it.1 == SlowReason::Late).map(|it| it.0));
         let (mut next_map, mut marks) = (map.clone(), BTreeMap::new());
-        for (server, state) in choose_late_states(map, units, &late_servers, context.unused_servers) {
+        let is_lasting = |server| now >= self.requests[&server].first_time + LASTING_LATENESS_MIN;
+        for (server, state) in choose_late_states(map, units, &late_servers, context.unused_servers, is_lasting) {
             next_map.servers[server.0 as usize].state = state;
             marks.insert(server, (SlowMark { server, state, is_failover: true }, SlowReason::Late));
         }
         for &(server, reason) in &requests {
             if let SlowReason::Reported(cause) = reason
                 && !map.is_slow(server)
-                && is_slow_state_allowed(&next_map, units, server, cause)
+                && is_slow_state_allowed(&next_map, units, server, cause, |other| {
+                    let period_reason = self.find_open_period(map, other).map(|period| period.reason);
+                    marks
+                        .get(&other)
+                        .map(|(_, reason)| *reason)
+                        .or(period_reason)
+                        .is_none_or(|it| it.shares_limit(cause))
+                })
             {
                 next_map.servers[server.0 as usize].state = ServerState::Slow;
                 marks.insert(server, (SlowMark { server, state: ServerState::Slow, is_failover: false }, reason));

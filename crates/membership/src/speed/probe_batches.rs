@@ -92,7 +92,9 @@ impl ProbeBatchTable {
 
     /// Is more recent and omits less, so that a congestion of all links shows here before it does in the own loss.
     pub fn compute_reference_loss(&self, now: Duration) -> Loss {
-        self.compute_loss(now, LOSS_BATCH_COUNT / 3, |peer_count| peer_count.saturating_sub(1))
+        // Among five or six peers, a second lossy one would raise the result so much that neither gets evidence.
+        let count_retained_peers = |count: usize| count.saturating_sub(if matches!(count, 5 | 6) { 2 } else { 1 });
+        self.compute_loss(now, LOSS_BATCH_COUNT / 3, count_retained_peers)
     }
 
     fn compute_loss(&self, now: Duration, batch_count: usize, count_retained_peers: fn(usize) -> usize) -> Loss {

@@ -18,6 +18,9 @@ const AVOIDED_UNIT_FRACTION_DIVISOR: usize = 4;
 /// In a small pool, up to this many can be although they exceed the fraction: one per three units, and as many as may fail.
 const AVOIDED_UNIT_ALLOWANCE: usize = 3;
 
+/// Lasting lateness is no effect of a burst of load. It makes servers slow in up to one in this many failure units.
+const LASTING_UNIT_FRACTION_DIVISOR: usize = 2;
+
 /// Returns the next state of a server that is up, or `None` if `state` agrees with `is_slow`.
 pub fn choose_next_state(state: ServerState, is_slow: bool) -> Option<ServerState> {
     match (state, is_slow) {
@@ -31,8 +34,15 @@ pub fn choose_next_state(state: ServerState, is_slow: bool) -> Option<ServerStat
 }
 
 /// Returns whether `server` may be slow for `cause`. The failure unit with the most slow servers counts as one server.
-pub(super) fn is_slow_state_allowed(map: &PoolMap, units: &FailureUnits, server: ServerId, cause: SlowCause) -> bool {
-    let slow_servers = map.iter_servers().filter(|(other, entry)| *other == server || entry.state.is_slow());
+pub(super) fn is_slow_state_allowed(
+    map: &PoolMap,
+    units: &FailureUnits,
+    server: ServerId,
+    cause: SlowCause,
+    is_counted: impl Fn(ServerId) -> bool,
+) -> bool {
+    let slow_servers =
+        map.iter_servers().filter(|&(other, entry)| other == server || entry.state.is_slow() && is_counted(other));
     let mut slow_units = Vec::from_iter(slow_servers.map(|(other, _)| units.get_unit(other)));
     slow_units.sort_unstable();
     let unit_size_max = slow_units.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap_or(0);
@@ -48,9 +58,13 @@ pub(super) fn is_slow_state_allowed(map: &PoolMap, units: &FailureUnits, server:
     map.is_slow(server) || slow_units.len() - unit_size_max < count_max
 }
 
-pub(super) fn count_avoided_units_max(map: &PoolMap, units: &FailureUnits) -> usize {
+fn count_member_units(map: &PoolMap, units: &FailureUnits) -> usize {
     let servers = map.iter_servers().filter(|(_, entry)| entry.has_started() && entry.state != ServerState::Excluded);
-    let unit_count = units.count_units(servers.map(|(server, _)| server));
+    units.count_units(servers.map(|(server, _)| server))
+}
+
+pub(super) fn count_avoided_units_max(map: &PoolMap, units: &FailureUnits) -> usize {
+    let unit_count = count_member_units(map, units);
     (unit_count / 3).clamp(PARITY_COUNT_MIN, AVOIDED_UNIT_ALLOWANCE).max(unit_count / AVOIDED_UNIT_FRACTION_DIVISOR)
 }
 
@@ -58,12 +72,13 @@ pub(super) fn count_avoided_units_max(map: &PoolMap, units: &FailureUnits) -> us
 ///
 /// A late server becomes `Slow`, so that its fragments count. It becomes `Down` only if it would remain an index replica for
 /// lack of others, and no stripe gets more down holders than parities. An excluded server counts as down until it is among
-/// `unused_servers`.
+/// `unused_servers`. The servers whose lateness `is_lasting` have a larger budget, in which down units do not count.
 pub(super) fn choose_late_states(
     map: &PoolMap,
     units: &FailureUnits,
     late_servers: &[ServerId],
     unused_servers: &BTreeSet<ServerId>,
+    is_lasting: impl Fn(ServerId) -> bool,
 ) -> Vec<(ServerId, ServerState)> {
     let down_servers = map.iter_servers().filter(|(server, entry)| match entry.state {
         ServerState::Excluded => entry.has_started() && !unused_servers.contains(server),
@@ -73,6 +88,9 @@ pub(super) fn choose_late_states(
     let is_slow = |server: &ServerId| map.servers[server.0 as usize].state == ServerState::Slow;
     let avoided_servers = late_servers.iter().filter(|server| is_slow(server)).chain(&down_servers);
     let mut avoided_units = BTreeSet::from_iter(avoided_servers.map(|&server| units.get_unit(server)));
+    let mut late_units =
+        BTreeSet::from_iter(late_servers.iter().filter(|server| is_slow(server)).map(|&server| units.get_unit(server)));
+    let lasting_count_max = count_member_units(map, units) / LASTING_UNIT_FRACTION_DIVISOR;
     let (avoided_count_max, mut down_count) = (count_avoided_units_max(map, units), down_servers.len());
     let mut replica_count =
         map.iter_servers().filter(|(server, entry)| entry.state.is_up() && !is_slow(server)).count();
@@ -83,11 +101,16 @@ pub(super) fn choose_late_states(
             down_count += 1;
             ServerState::Down
         } else {
-            let is_allowed = avoided_units.contains(&unit) || avoided_units.len() < avoided_count_max;
+            let is_allowed = avoided_units.contains(&unit)
+                || avoided_units.len() < avoided_count_max
+                || is_lasting(server)
+                    && late_units.len() < lasting_count_max
+                    && other_replica_count >= INDEX_REPLICA_COUNT;
             (is_allowed && !is_slow(&server) && !map.is_in_maintenance(server)).then_some(ServerState::Slow)?
         };
         replica_count = other_replica_count;
         avoided_units.insert(unit);
+        late_units.insert(unit);
         Some((server, state))
     };
     late_servers.iter().filter_map(choose_state).collect()
@@ -102,7 +125,7 @@ mod tests {
     fn choose_states(map: &PoolMap, late_servers: &[u32], unused_servers: &[u32]) -> [Vec<u32>; 2] {
         let late_servers = Vec::from_iter(late_servers.iter().copied().map(ServerId));
         let unused_servers = unused_servers.iter().copied().map(ServerId).collect();
-        let states = choose_late_states(map, &FailureUnits::new(map), &late_servers, &unused_servers);
+        let states = choose_late_states(map, &FailureUnits::new(map), &late_servers, &unused_servers, |_| false);
         [ServerState::Down, ServerState::Slow]
             .map(|expected| states.iter().filter(|(_, state)| *state == expected).map(|(server, _)| server.0).collect())
     }
@@ -138,7 +161,7 @@ mod tests {
         let units = FailureUnits::new(&map);
         for (server, expected) in [(0, true), (10, true), (20, true), (1, true), (30, true), (11, false), (2, false)] {
             assert_eq!(
-                is_slow_state_allowed(&map, &units, ServerId(server), SlowCause::SendRate),
+                is_slow_state_allowed(&map, &units, ServerId(server), SlowCause::SendRate, |_| true),
                 expected,
                 "server={server}"
             );
@@ -146,6 +169,6 @@ mod tests {
                 map.servers[server as usize].state = ServerState::Slow;
             }
         }
-        assert!(is_slow_state_allowed(&map, &units, ServerId(2), SlowCause::AvailableSpace));
+        assert!(is_slow_state_allowed(&map, &units, ServerId(2), SlowCause::AvailableSpace, |_| true));
     }
 }

@@ -9,11 +9,13 @@ mod former_sets;
 mod simulation;
 mod state;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::ACCESS_LEASE_DURATION;
 use epochstore_protocol::{CatalogVersion, Error, PollSet, Result, get_monotonic_time};
+use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::former_sets::FormerPollSets;
@@ -30,6 +32,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A poll repeats its unanswered pings after this long.
 const POLL_ROUND_DURATION: Duration = Duration::from_secs(1);
 const POLL_ROUND_COUNT_MAX: usize = 4;
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// The answer to an earlier ping would grant a lease that has expired.
+const PENDING_PING_COUNT_MAX: usize = (ACCESS_LEASE_DURATION.as_millis() / PING_INTERVAL.as_millis()) as usize;
 
 pub(crate) fn check_lease(node: &Node) -> Result<()> {
     if node.access_lease.read().is_valid(get_monotonic_time()) {
@@ -85,15 +90,43 @@ pub(crate) async fn maintain_lease(node: Arc<Node>, start_time: Duration) -> Res
     }
 }
 
+/// Renews the lease of a server whose round trip outlasts its probes and its requests to the pool service.
+async fn repeat_pings(node: &Arc<Node>) {
+    let mut probes = VecDeque::new();
+    for round_index in 0_u64.. {
+        let delay = node.access_lease.read().get_ping_delay(get_monotonic_time());
+        if delay.is_zero() {
+            // The leader has the longest lease, but may have failed.
+            let leader = node.view.get_leader().filter(|_| round_index % 2 == 0).map(|leader| leader.address);
+            let probe = Probe::new(node);
+            leader.or_else(|| choose_prompt_server(node)).inspect(|address| probe.send_reserved_ping(address));
+            probes.truncate(PENDING_PING_COUNT_MAX);
+            probes.push_front(probe);
+        }
+        sleep(delay.max(PING_INTERVAL)).await;
+    }
+}
+
+fn choose_prompt_server(node: &Node) -> Option<String> {
+    let map = node.view.get_map()?;
+    let entries = map.servers.iter().filter(|entry| entry.is_reachable() && !entry.state.is_slow());
+    entries.choose(&mut rand::rng()).map(|entry| entry.address.clone())
+}
+
 /// Renews the lease while the pool service does not.
 pub(crate) async fn run_polls(node: Arc<Node>) -> Result<()> {
     node.view.wait_for_state(|state| state.instance).await;
+    tokio::join!(repeat_pings(&node), repeat_polls(&node));
+    Ok(())
+}
+
+async fn repeat_polls(node: &Arc<Node>) {
     loop {
         sleep(POLL_ROUND_DURATION).await;
         let is_voter = node.voter.get_voter().is_some();
         let delay = node.access_lease.read().get_poll_delay(get_monotonic_time(), is_voter);
         if delay.is_zero() {
-            let _ = renew_with_request(&node, poll_servers(&node)).await;
+            let _ = renew_with_request(node, poll_servers(node)).await;
         }
     }
 }

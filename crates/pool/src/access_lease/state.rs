@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The pool service's leader renews its lease at this age. Probes spread the result.
 const LEADER_RENEWAL_AGE: Duration = Duration::from_secs(1);
+/// From this age a server sends pings whose answers count however late they are, because its probes end too soon for that.
+const PING_AGE: Duration = Duration::from_secs(5);
 /// At this age any server asks the pool service, because its probes have brought no newer lease.
 const RENEWAL_AGE: Duration = Duration::from_secs(10);
 /// At this age a voter polls all servers, because the pool service may have no quorum. Probes spread the result.
@@ -38,6 +40,11 @@ impl AccessLease {
     pub fn get_renewal_delay(&self, now: Duration, is_leader: bool) -> Duration {
         let renewal_age = if is_leader { LEADER_RENEWAL_AGE } else { RENEWAL_AGE };
         renewal_age.saturating_sub(ACCESS_LEASE_DURATION - self.get_remaining_time(now))
+    }
+
+    /// Returns the time until the server must send such pings.
+    pub fn get_ping_delay(&self, now: Duration) -> Duration {
+        PING_AGE.saturating_sub(ACCESS_LEASE_DURATION - self.get_remaining_time(now))
     }
 
     /// Returns the time until the server must poll the other servers.

@@ -9,6 +9,7 @@ mod delays;
 mod disk;
 mod investigation;
 mod large_packets;
+mod late_answers;
 mod lateness;
 mod outages;
 mod probe_set;
@@ -37,6 +38,7 @@ pub(crate) use investigation::{
     examine_link, is_answering_pings, is_answering_within, is_reachable_through, is_serving_requests,
 };
 pub(crate) use large_packets::{PaddedPing, answer_padded_ping, is_dropping_large_packets, start_large_packet_check};
+pub(crate) use late_answers::{find_down_address, is_answering_only_late, receive_own_report, repeat_pings};
 pub(crate) use lateness::{monitor_lateness, record_round_acknowledgment};
 pub(crate) use outages::{handle_outage_message, monitor_outages};
 pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_report};
@@ -124,6 +126,7 @@ impl Detector {
 }
 
 pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
+    node.spawn_critical_task(late_answers::keep_late_servers(node.clone()));
     let start_time = Instant::now();
     let stored_version = node.view.get_versions().map;
     let mut timer = KernelTimer::create_timer();

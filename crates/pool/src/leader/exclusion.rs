@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use epochstore_membership::{FailureKind, RESPONSE_TIMEOUT_MIN};
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
-use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
+use epochstore_protocol::{INDEX_REPLICA_COUNT, Result, ServerId, ServerInstance, ServerState};
 use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::Leader;
 use crate::MembershipChange;
 use crate::detector::{
-    Report, confirm_failure, examine_link, is_answering_within, is_dropping_large_packets, is_reachable_through,
-    is_serving_requests,
+    Report, confirm_failure, examine_link, find_down_address, is_answering_only_late, is_answering_within,
+    is_dropping_large_packets, is_reachable_through, is_serving_requests, repeat_pings,
 };
 use crate::node::{Node, run_with_timeout};
 
@@ -58,13 +58,17 @@ impl Leader {
                 drop(unit_confirmation);
                 return sleep(REPORT_LIFETIME).await;
             }
-            let mark_down = |failed| self.mark_down(&node, failed, reporter.server, failure_kind);
-            join_all(failed_servers.into_iter().map(mark_down)).await;
+            let mark_down = |&failed| self.mark_down(&node, failed, reporter.server, failure_kind);
+            join_all(failed_servers.iter().map(mark_down)).await;
+            // A late server needs several round trips to learn that it is down, and to report itself.
+            for failed in failed_servers.into_iter().filter(|_| failure_kind == FailureKind::Silent) {
+                self.clone().handle_late_return(&node, failed);
+            }
         });
     }
 
     /// Returns the address of `server`, if it is slow for lateness.
-    fn find_late_slow_server(&self, node: &Node, server: ServerId) -> Option<String> {
+    pub(crate) fn find_late_slow_server(&self, node: &Node, server: ServerId) -> Option<String> {
         let map = node.view.get_map()?;
         let entry = map.get_server(server).filter(|entry| entry.state == ServerState::Slow)?;
         self.speed_policy.lock().is_held_as_late(&map, server).then(|| entry.address.clone())
@@ -127,6 +131,36 @@ impl Leader {
             tracing::warn!("automatic exclusion is paused, because too many servers are down");
         }
         is_allowed
+    }
+
+    /// Readmits `instance` as slow, in the background, if it was marked down as silent and is only late.
+    pub(crate) fn handle_late_return(self: Arc<Self>, node: &Arc<Node>, instance: ServerInstance) {
+        let Some(confirmation) = self.suspects.lock().begin_confirmation(instance, FailureKind::Late) else { return };
+        let node = node.clone();
+        tokio::spawn(async move {
+            let _confirmation = confirmation;
+            let Some(address) = find_down_address(&node, instance) else { return };
+            if !is_answering_only_late(&node, &address).await || !self.is_late_return_allowed(&node, instance) {
+                return;
+            }
+            tracing::warn!(server = %instance.server, "readmitting a late server as slow");
+            self.suspects.lock().record_readmission(node.detector.delays.get_time(), instance);
+            self.speed_policy.lock().record_late_arrival(node.detector.delays.get_time(), instance);
+            tokio::select! {
+                never = repeat_pings(&node, &address) => match never {},
+                // After an error, the server repeats its report.
+                _ = self.change_membership(MembershipChange::Readmit(instance)) => {}
+            }
+        });
+    }
+
+    /// Returns whether `instance` is down and may return as slow. It must not become an index replica.
+    fn is_late_return_allowed(&self, node: &Node, instance: ServerInstance) -> bool {
+        let Some(map) = node.view.get_map().filter(|map| !map.is_in_maintenance(instance.server)) else { return false };
+        let replica_count = map.servers.iter().filter(|entry| entry.state.is_up() && !entry.state.is_slow()).count();
+        replica_count >= INDEX_REPLICA_COUNT
+            && find_down_address(node, instance).is_some()
+            && self.suspects.lock().is_late_return_allowed(node.detector.delays.get_time(), instance)
     }
 
     pub(super) async fn readmit_server(&self, node: &Arc<Node>, instance: ServerInstance) -> Result<()> {

@@ -125,13 +125,15 @@ fn five_late_racks_of_forty_are_excluded_from_a_congested_pool() {
 }
 
 #[test]
-fn lateness_excludes_no_more_units_than_may_fail() {
+fn lateness_marks_as_many_units_as_may_fail_and_half_of_all_if_it_lasts() {
     for seed in 0..4 {
-        let queues = Queues::new(&[1..2, 7..8, 10..11, 19..20], 3 * SECOND, true);
+        let queues = Queues::new(&[1..2, 4..5, 7..8, 10..11, 19..20], 3 * SECOND, true);
         let mut pool = Pool::from_seed(seed);
-        run_late_servers(&mut pool, FAULT_TIMES.end, &queues, &format!("seed={seed}"));
-        let failure_kinds = Vec::from_iter(pool.exclusions.iter().map(|(_, failure_kind)| *failure_kind));
-        assert_eq!(failure_kinds, [FailureKind::Late; 2], "seed={seed}");
+        for (end_time, expected_count) in [(FAULT_TIMES.start + 15 * SECOND, 2), (FAULT_TIMES.end, 4)] {
+            run_late_servers(&mut pool, end_time, &queues, &format!("seed={seed}"));
+            let failure_kinds = Vec::from_iter(pool.exclusions.iter().map(|(_, failure_kind)| *failure_kind));
+            assert_eq!(failure_kinds, vec![FailureKind::Late; expected_count], "seed={seed}");
+        }
     }
 }
 
