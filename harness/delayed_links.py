@@ -30,8 +30,8 @@ FORWARDER_NICENESS = -20
 class PacketDelays:
     """A TUN device in the namespace of the `Router`, whose packets a child process writes back later."""
 
-    def __init__(self, delay_seconds: float) -> None:
-        self.delay_seconds = delay_seconds
+    def __init__(self, delay_seconds: float, growth: float = DELAY_GROWTH) -> None:
+        self.delay_seconds, self.growth = delay_seconds, growth
         # The time at which each host's delay began, by its packed address.
         self.start_times: dict[bytes, float] = {}
         self.receiver, self.sender = multiprocessing.Pipe(duplex=False)
@@ -68,7 +68,7 @@ class PacketDelays:
                 while packet := os.read(self.descriptor, MTU):
                     queues[packet[SOURCE_ADDRESS]].append((now, packet))
             for address, queue in queues.items():
-                delay_seconds = min(self.delay_seconds, (now - self.start_times.get(address, now)) * DELAY_GROWTH)
+                delay_seconds = min(self.delay_seconds, (now - self.start_times.get(address, now)) * self.growth)
                 while queue and queue[0][0] + delay_seconds <= now:
                     os.write(self.descriptor, queue.popleft()[1])
 
