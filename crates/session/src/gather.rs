@@ -202,6 +202,9 @@ impl<'a> StripeRead<'a> {
         let block_bytes_max = parts.iter().map(|part| part.gather.count_block_bytes()).max().unwrap_or(0);
         ReadCost {
             required_bytes,
+            required_indexes: parts
+                .iter()
+                .fold(0, |mask, part| mask | u32::from(part.result.is_none()) << part.gather.get_index()),
             part_bytes: part_bytes_max,
             hedge_bytes,
             delay_factor: (block_bytes_max / HEDGE_DELAY_UNIT_BYTES) as u32,

@@ -3,11 +3,14 @@
 //! | holder | is bypassed | is bounded by |
 //! |---|---|---|
 //! | *down* in the map | at once | |
-//! | *slow*, in the map or by a recent hedge | once the others have replied, so it delivers what it can | |
+//! | *slow*, in the map or by a recent hedge | once the others have replied, so it delivers what it can | the allowance of [`history`] |
 //! | *late*: it takes several times as long as the others | then, which is a *hedge* | the budget of [`history`] |
-//! | silent for 3 s, or it reports a long backlog | as [`policy`] decides, which is a hedge too | the sources' backlogs |
+//! | it reports a long backlog | as [`policy`] decides, which is a hedge too | the allowance |
+//! | silent for 3 s | the same | the time that the others took |
 //!
-//! `journal/hedged-reads.md` and `journal/read-backlogs.md` have the measurements.
+//! Beyond the allowance, a read first waits for as long as the decoding would take. That time grows with the pool's load.
+//!
+//! `journal/hedged-reads.md`, `journal/read-backlogs.md` and `journal/restart-overload.md` have the measurements.
 
 mod history;
 mod policy;
@@ -73,6 +76,7 @@ impl Session {
         let history = &mut *self.shared.hedge_history.0.lock();
         latency.into_iter().for_each(|latency| history.record_latency(latency));
         history.record_read(byte_count);
+        history.add_allowance(byte_count);
     }
 }
 
@@ -80,6 +84,8 @@ impl Session {
 pub(crate) struct ReadCost {
     /// The bytes that it fetches if it decodes nothing.
     pub required_bytes: u32,
+    /// A bit for each fragment of which it still needs bytes.
+    pub required_indexes: u32,
     /// The most that it fetches from one holder.
     pub part_bytes: u32,
     /// An estimate of the bytes that a hedge adds.
@@ -167,10 +173,17 @@ impl<'a> HolderMonitor<'a> {
             event: Box::pin(session.shared.events.notified()),
             check_timer: Box::pin(sleep(CHECK_INTERVAL_MIN)),
         };
+        session.shared.hedge_history.0.lock().add_allowance(monitor.cost.required_bytes);
         monitor.classify_holders();
         if monitor.slow_indexes != 0 {
             // They have not delivered the session's earlier requests yet.
-            monitor.try_bypass(monitor.slow_indexes & monitor.find_silent_indexes(CHECK_INTERVAL_MIN));
+            let indexes =
+                monitor.slow_indexes & !monitor.bypassed_indexes & monitor.find_silent_indexes(CHECK_INTERVAL_MIN);
+            if monitor.can_decode_without(monitor.bypassed_indexes | indexes)
+                && monitor.try_charge_allowance(indexes & monitor.cost.required_indexes)
+            {
+                monitor.bypassed_indexes |= indexes;
+            }
         }
         monitor
     }
@@ -230,7 +243,7 @@ impl<'a> HolderMonitor<'a> {
         }
         let awaited_indexes = pending_indexes & !self.bypassed_indexes;
         if awaited_indexes & !self.slow_indexes == 0 && (is_check_due || self.round.reply_count > 0) {
-            self.try_bypass(awaited_indexes);
+            self.bypass_slow_holders(awaited_indexes);
         }
         self.is_delayed |= is_check_due;
         if self.is_delayed {
@@ -297,10 +310,38 @@ impl<'a> HolderMonitor<'a> {
         self.bypassed_indexes |= self.down_indexes;
     }
 
-    fn try_bypass(&mut self, indexes: u32) {
-        if self.can_decode_without(self.bypassed_indexes | indexes) {
-            self.bypassed_indexes |= indexes;
+    fn bypass_slow_holders(&mut self, awaited_indexes: u32) {
+        if awaited_indexes != 0 && self.can_decode_without(self.bypassed_indexes | awaited_indexes) {
+            match self.try_admit_decoding(awaited_indexes, awaited_indexes) {
+                Duration::ZERO => self.bypassed_indexes |= awaited_indexes,
+                delay => self.session.shared.watchdog.request_tick(delay.max(CHECK_INTERVAL_MIN)),
+            }
         }
+    }
+
+    /// Returns zero if the read may decode around the running holders of `indexes` now, and otherwise the time until it may.
+    fn try_admit_decoding(&self, indexes: u32, awaited_indexes: u32) -> Duration {
+        let mut delay = Duration::MAX;
+        if self.can_decode_without(self.bypassed_indexes | awaited_indexes) {
+            let latency = match self.round.reply_count > self.location.shape.parity_count.into() {
+                true => self.round.last_latency,
+                false => self.estimate_latency(),
+            };
+            let added_share = f64::from(self.cost.hedge_bytes) * f64::from(indexes.count_ones())
+                / f64::from(self.cost.required_bytes.max(1));
+            let threshold = latency.mul_f64((1.0 + added_share).min(LATE_LATENCY_FACTOR.into()));
+            delay = threshold.saturating_sub(self.round.start_time.elapsed());
+        }
+        if delay.is_zero() || self.try_charge_allowance(indexes) { Duration::ZERO } else { delay }
+    }
+
+    fn try_charge_allowance(&self, indexes: u32) -> bool {
+        let byte_count = i64::from(self.cost.hedge_bytes) * i64::from(indexes.count_ones());
+        self.session.shared.hedge_history.0.lock().try_charge_allowance(byte_count)
+    }
+
+    fn estimate_latency(&self) -> Duration {
+        self.session.shared.hedge_history.0.lock().latency.unwrap_or(INITIAL_LATENCY).max(self.round.last_latency)
     }
 
     /// Returns the time after which the decision may change without a reply, a report or a new map.
@@ -308,7 +349,8 @@ impl<'a> HolderMonitor<'a> {
         let Some(hedge_delay) = self.session.shared.options.hedge_delay else { return Duration::MAX };
         let read = self.describe_read(awaited_indexes);
         let can_bypass_all = awaited_indexes != 0 && self.can_decode_without(self.bypassed_indexes | awaited_indexes);
-        let (late_indexes, interval) = match read.choose_action(hedge_delay) {
+        let action = read.choose_action(hedge_delay, |indexes| self.try_admit_decoding(indexes, awaited_indexes));
+        let (late_indexes, interval) = match action {
             Action::Hedge(indexes) => (indexes, hedge_delay),
             Action::SendProbe => {
                 self.send_probe(awaited_indexes);
@@ -355,7 +397,7 @@ impl<'a> HolderMonitor<'a> {
     /// Returns zero if the budget has paid for a hedge, and otherwise the time until it may.
     fn try_charge_hedge(&mut self, hedge_delay: Duration) -> Duration {
         let (history, wait_duration) = (&self.session.shared.hedge_history.0, self.round.start_time.elapsed());
-        let latency = history.lock().latency.unwrap_or(INITIAL_LATENCY).max(self.round.last_latency);
+        let latency = self.estimate_latency();
         let delay_factor =
             if self.round.reply_count > self.location.shape.parity_count.into() { 1 } else { self.cost.delay_factor };
         let threshold = hedge_delay.saturating_mul(delay_factor.max(1)).max(latency * LATE_LATENCY_FACTOR);

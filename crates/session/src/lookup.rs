@@ -15,6 +15,10 @@ use crate::call::Call;
 
 /// A leader is late after this many hedge delays, and this many times the latency of recent lookups.
 const LATE_FACTOR: u32 = 4;
+/// It is not late before this many times the latency of holders either, up to the maximum. A restart's first lookups find every
+/// server busy, and would all dial their backups.
+const READ_LATENCY_FACTOR: u32 = 2;
+const LOAD_DELAY_MAX: Duration = Duration::from_secs(3);
 
 impl Session {
     /// Returns the leader's result, or an earlier answer of a backup.
@@ -30,6 +34,7 @@ impl Session {
         let ask_backups = async {
             self.shared.events.notified().await;
             let delay = hedge_delay.max(history.get_lookup_latency()).saturating_mul(LATE_FACTOR);
+            let delay = delay.max(LOAD_DELAY_MAX.min(history.get_read_latency() * READ_LATENCY_FACTOR));
             Box::pin(self.ask_backups(group, request, start_time, delay)).await
         };
         tokio::select! {

@@ -155,7 +155,10 @@ impl<'a> StripeRead<'a> {
         // A read waits for the decode budget only once, so its permit must cover any later failure too.
         let decode_bytes = required_bytes.saturating_mul(data_count).min(location.shape.payload_bytes);
         let hedge_bytes = decode_bytes.saturating_sub(required_bytes) + decode_bytes / data_count;
-        let cost = ReadCost { required_bytes, part_bytes: decode_bytes / data_count, hedge_bytes, delay_factor: 1 };
+        let required_indexes =
+            (0..location.shape.data_count).fold(0, |mask, index| mask | u32::from(reader.is_required(index)) << index);
+        let part_bytes = decode_bytes / data_count;
+        let cost = ReadCost { required_bytes, required_indexes, part_bytes, hedge_bytes, delay_factor: 1 };
         let mut monitor = HolderMonitor::new(session, scope, location, cost, self.late_indexes);
         self.mark_bypassed_holders(&mut reader, &monitor, down_holders);
         if let Some(result) = reader.poll_result() {

@@ -3,8 +3,11 @@
 //! A connection that holds part of the budget while it waits for its peer is *stalled*. When stalled connections hold
 //! more than half of the budget, the one that has stalled longest is closed. The other half therefore stays available
 //! to peers that make progress.
+//!
+//! A connection whose packets are *in transit* waits for the network instead, and a new one would only add to that load. It
+//! counts as stalled once its host has probably failed: after a multiple of the longest recent wait that an acknowledgment ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -12,6 +15,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
@@ -19,6 +23,11 @@ use tokio::time::Instant;
 
 /// A shorter stall is normal on a busy host, and never closes a connection.
 const EVICTABLE_STALL_DURATION: Duration = Duration::from_secs(1);
+/// The timeout of packets in transit is this multiple of the longest wait in [`TRANSIT_WAIT_LIFETIME`], from the minimum to
+/// [`RECONNECT_TIMEOUT`]. TCP's backoff doubles the wait with each loss.
+const TRANSIT_TIMEOUT_FACTOR: u32 = 4;
+const TRANSIT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
+const TRANSIT_WAIT_LIFETIME: Duration = Duration::from_secs(10);
 /// Small permits have a reserve of the capacity divided by this.
 const RESERVE_DIVISOR: usize = 16;
 
@@ -30,14 +39,24 @@ pub(crate) struct Budget {
     reserve: Arc<Semaphore>,
     stalls: Mutex<StallTable>,
     excess_stalls: Notify,
+    /// A timeout above [`TRANSIT_TIMEOUT_MIN`], and the time at which a wait last needed it.
+    transit_timeout: Mutex<Option<(Duration, Instant)>>,
 }
 
 #[derive(Default)]
 struct StallTable {
-    /// Ids ascend with time, so the first entry has stalled longest.
     by_id: BTreeMap<u64, Stall>,
+    /// The stalls whose amount is not zero. Ids ascend with time, so the first has stalled longest.
+    holding_ids: BTreeSet<u64>,
     next_id: u64,
     total_amount: usize,
+}
+
+impl StallTable {
+    fn remove_stall(&mut self, stall_id: u64) {
+        self.holding_ids.remove(&stall_id);
+        self.total_amount -= self.by_id.remove(&stall_id).map_or(0, |stall| stall.amount);
+    }
 }
 
 struct Stall {
@@ -50,7 +69,22 @@ struct Stall {
 impl Budget {
     pub(crate) fn new(name: &'static str, capacity: usize) -> Self {
         let [permits, reserve] = [capacity, capacity / RESERVE_DIVISOR].map(|amount| Arc::new(Semaphore::new(amount)));
-        Self { name, capacity, permits, reserve, stalls: Mutex::default(), excess_stalls: Notify::new() }
+        let (stalls, excess_stalls, transit_timeout) = Default::default();
+        Self { name, capacity, permits, reserve, stalls, excess_stalls, transit_timeout }
+    }
+
+    /// Records that a peer has acknowledged packets that had been in transit for `duration`.
+    pub(crate) fn record_transit_wait(&self, duration: Duration) {
+        let timeout = duration.saturating_mul(TRANSIT_TIMEOUT_FACTOR).min(RECONNECT_TIMEOUT);
+        if timeout > TRANSIT_TIMEOUT_MIN && timeout >= self.get_transit_timeout() {
+            *self.transit_timeout.lock() = Some((timeout, Instant::now()));
+        }
+    }
+
+    /// Returns for how long a connection with packets in transit must not count as stalled.
+    pub(crate) fn get_transit_timeout(&self) -> Duration {
+        let recent = self.transit_timeout.lock().filter(|(_, time)| time.elapsed() < TRANSIT_WAIT_LIFETIME);
+        recent.map_or(TRANSIT_TIMEOUT_MIN, |(timeout, _)| timeout)
     }
 
     /// Waits in FIFO order for `amount`, which must not exceed half of the capacity.
@@ -114,12 +148,12 @@ impl Budget {
     fn evict_expired_stalls(&self) -> Option<Instant> {
         let stalls = &mut *self.stalls.lock();
         while stalls.total_amount > self.capacity / 2 {
-            let oldest = stalls.by_id.first_entry()?;
-            let deadline = oldest.get().start_time + EVICTABLE_STALL_DURATION;
+            let oldest_id = *stalls.holding_ids.first()?;
+            let deadline = stalls.by_id[&oldest_id].start_time + EVICTABLE_STALL_DURATION;
             if deadline > Instant::now() {
                 return Some(deadline);
             }
-            stalls.total_amount -= oldest.remove().amount;
+            stalls.remove_stall(oldest_id);
         }
         None
     }
@@ -138,6 +172,11 @@ impl Budget {
         if let Some(stall) = stalls.by_id.get_mut(&stall_id) {
             stalls.total_amount = stalls.total_amount - stall.amount + amount;
             stall.amount = amount;
+            if amount == 0 {
+                stalls.holding_ids.remove(&stall_id);
+            } else {
+                stalls.holding_ids.insert(stall_id);
+            }
         }
         if stalls.total_amount > self.capacity / 2 {
             self.excess_stalls.notify_one();
@@ -155,9 +194,6 @@ impl Drop for StallRegistration<'_> {
     fn drop(&mut self) {
         // Otherwise removing the entry would wake this task.
         self.eviction.close();
-        let mut stalls = self.budget.stalls.lock();
-        if let Some(stall) = stalls.by_id.remove(&self.stall_id) {
-            stalls.total_amount -= stall.amount;
-        }
+        self.budget.stalls.lock().remove_stall(self.stall_id);
     }
 }

@@ -195,6 +195,12 @@ impl ReplyChannel {
         self.charged_bytes.load(Ordering::Acquire)
     }
 
+    /// Returns the bytes that closing the connection would free, or zero if they are no more than its own state.
+    pub(crate) fn get_evictable_bytes(&self) -> usize {
+        let charged_bytes = self.get_charged_bytes();
+        if charged_bytes > UNSCHEDULED_BYTES_MAX || self.has_reserved_replies() { charged_bytes } else { 0 }
+    }
+
     pub(crate) fn has_reserved_replies(&self) -> bool {
         self.reserved_bytes.load(Ordering::Acquire) > 0
     }

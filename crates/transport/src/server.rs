@@ -205,7 +205,7 @@ impl<S: Service> Server<S> {
         let connection = Connection::new(&*self.service, class, identity, channel, stream);
         let deliveries = Deliveries::new(channel, stream);
         // While paced replies are unacknowledged, `deliveries` accounts for the stall.
-        let get_stalled_bytes = || if deliveries.is_waiting() { 0 } else { channel.get_charged_bytes() };
+        let get_stalled_bytes = || if deliveries.is_waiting() { 0 } else { channel.get_evictable_bytes() };
         let wait_until_writable =
             || class.reply_budget.wait_for_peer(get_stalled_bytes, outbox.wait_until_writable(stream));
         let mut writer = pin!(outbox.send_frames(stream, |batch| deliveries.record_batch(batch), wait_until_writable));

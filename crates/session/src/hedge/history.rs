@@ -1,4 +1,7 @@
-//! What a session remembers of its reads: latencies, slow holders, and the budget of early hedges.
+//! What a session remembers of its reads: latencies, slow holders, and the bounds of decoding.
+//!
+//! The *budget* pays for hedges of holders that are merely late, and the *allowance* for decoding around those that are known
+//! to be slow or backlogged.
 
 use std::time::Duration;
 
@@ -13,6 +16,8 @@ const BUDGET_DIVISOR: i64 = 20;
 /// One hedge may exceed the budget by this much, which covers a read of a whole stripe or of 32 KiB. The first reads of a
 /// restart all find queues, and each rank would otherwise add up to a stripe to them.
 const DEBT_BYTES_MAX: i64 = 512 << 10;
+/// The allowance is one byte per this many bytes that reads have requested. Decoding around one rack of 32 needs about that.
+const ALLOWANCE_DIVISOR: i64 = 4;
 const BUDGET_BYTES_MAX: i64 = 16 << 20;
 
 /// What the reads of a session share.
@@ -25,6 +30,8 @@ pub(super) struct History {
     pub latency: Option<Duration>,
     lookup_latency: Duration,
     budget_bytes: i64,
+    /// At least `-DEBT_BYTES_MAX`.
+    allowance_bytes: i64,
     /// The holders that a hedge has shown to be slow, and when.
     pub slow_holders: Vec<(ServerId, Instant)>,
     /// The send time of the latest probe, and its price.
@@ -35,6 +42,10 @@ pub(super) struct History {
 impl HedgeHistory {
     pub fn get_lookup_latency(&self) -> Duration {
         self.0.lock().lookup_latency
+    }
+
+    pub fn get_read_latency(&self) -> Duration {
+        self.0.lock().latency.unwrap_or_default()
     }
 
     /// A sample counts as at most a few times the estimate, so that one late leader does not delay the next hedges.
@@ -58,6 +69,20 @@ impl History {
         let is_allowed = is_exempt || self.budget_bytes >= (i64::from(byte_count) - DEBT_BYTES_MAX).max(0);
         if is_allowed {
             self.add_budget(-i64::from(byte_count));
+        }
+        is_allowed
+    }
+
+    /// Records the start of a read of `byte_count` bytes. A rank sends most of a restart's requests before the first ends.
+    pub fn add_allowance(&mut self, byte_count: u32) {
+        self.allowance_bytes = (self.allowance_bytes + i64::from(byte_count) / ALLOWANCE_DIVISOR).min(BUDGET_BYTES_MAX);
+    }
+
+    /// Returns whether the allowance covers `byte_count`, and if so charges it.
+    pub fn try_charge_allowance(&mut self, byte_count: i64) -> bool {
+        let is_allowed = self.allowance_bytes - byte_count >= -DEBT_BYTES_MAX;
+        if is_allowed {
+            self.allowance_bytes -= byte_count;
         }
         is_allowed
     }

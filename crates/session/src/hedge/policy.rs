@@ -1,8 +1,9 @@
-//! Decides when a read hedges without a budget, because its sources have time for it. No I/O and no clock.
+//! Decides when a read hedges beyond its budget, because its sources have time for it. No I/O and no clock.
 //!
 //! A holder's backlog is the price of its bytes. A hedge fetches several bytes from its sources for each byte that it spares
-//! the late holder, so it pays once that holder's backlog is as many times theirs. Hedges lengthen the sources' backlogs, and
-//! so end before they saturate the pool. The reads that are cheapest to decode leave first, and the holder serves the others.
+//! the late holder, so it pays once that holder's backlog is as many times theirs. The reads that are cheapest to decode
+//! leave first, and the holder serves the others. All ranks of a job see the same prices, and act before their hedges raise
+//! any. So the caller must bound these hedges too.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -90,15 +91,22 @@ pub(super) fn estimate_amplification(shape: StripeShape, required_bytes: u32) ->
 }
 
 impl WaitingRead {
-    pub fn choose_action(&self, hedge_delay: Duration) -> Action {
-        let gain_min = hedge_delay.saturating_mul(GAIN_DELAY_FACTOR);
+    /// `try_admit_decoding` returns zero if it admits a hedge of those backlogged indexes, and otherwise the time until it may.
+    pub fn choose_action(&self, hedge_delay: Duration, try_admit_decoding: impl FnOnce(u32) -> Duration) -> Action {
+        let (gain_min, mut admission_delay) = (hedge_delay.saturating_mul(GAIN_DELAY_FACTOR), Duration::MAX);
         if self.wait_duration >= hedge_delay
             && let Some(indexes) = self.find_backlogged_indexes(gain_min)
         {
-            return Action::Hedge(indexes);
+            admission_delay = try_admit_decoding(indexes);
+            if admission_delay.is_zero() {
+                return Action::Hedge(indexes);
+            }
         }
         match self.check_lateness(gain_min) {
-            Action::Hedge(_) | Action::SendProbe if !self.has_silent_holder => Action::Wait(SILENCE_CHECK_INTERVAL),
+            Action::Hedge(_) | Action::SendProbe if !self.has_silent_holder => {
+                Action::Wait(SILENCE_CHECK_INTERVAL.min(admission_delay))
+            }
+            Action::Wait(duration) => Action::Wait(duration.min(admission_delay)),
             action => action,
         }
     }
@@ -201,7 +209,7 @@ mod tests {
         wait: f64,
     ) -> u32 {
         let holders = backlogs.iter().map(|&backlog| (Pending, backlog)).chain(std::iter::repeat(others)).take(16);
-        match create_read(&Vec::from_iter(holders), amplification, progress, wait).choose_action(HEDGE_DELAY) {
+        match create_read(&Vec::from_iter(holders), amplification, progress, wait).choose_action(HEDGE_DELAY, |_| Duration::ZERO) {
             Action::Hedge(indexes) => indexes,
             _ => 0,
         }
@@ -211,9 +219,9 @@ mod tests {
     fn a_late_holder_that_is_not_silent_gets_no_hedge() {
         let holders = Vec::from_iter([(Pending, 0.0)].into_iter().chain([(Answered, 0.0); 15]));
         let mut read = create_read(&holders, 1, 0.1, 10.0);
-        assert_eq!(read.choose_action(HEDGE_DELAY), Action::Hedge(1));
+        assert_eq!(read.choose_action(HEDGE_DELAY, |_| Duration::ZERO), Action::Hedge(1));
         read.has_silent_holder = false;
-        assert_eq!(read.choose_action(HEDGE_DELAY), Action::Wait(SILENCE_CHECK_INTERVAL));
+        assert_eq!(read.choose_action(HEDGE_DELAY, |_| Duration::ZERO), Action::Wait(SILENCE_CHECK_INTERVAL));
     }
 
     #[test]
@@ -243,7 +251,7 @@ mod tests {
         let choose_action = |price: Option<Option<u64>>| {
             let probe = price
                 .map(|price| ProbeState { age: Duration::from_millis(300), price: price.map(Duration::from_millis) });
-            WaitingRead { probe, ..create_read(&[(Pending, 0.0)], 16, 0.0, 1.0) }.choose_action(HEDGE_DELAY)
+            WaitingRead { probe, ..create_read(&[(Pending, 0.0)], 16, 0.0, 1.0) }.choose_action(HEDGE_DELAY, |_| Duration::ZERO)
         };
         assert_eq!(choose_action(None), Action::SendProbe);
         assert!(matches!(

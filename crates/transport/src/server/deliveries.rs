@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -85,7 +86,17 @@ impl<'a> Deliveries<'a> {
     pub async fn watch_socket(&self, reply_budget: &Budget) -> Result<Infallible> {
         loop {
             self.wait_for_stall_state(true).await?;
-            reply_budget.wait_for_peer(|| self.channel.get_charged_bytes(), self.wait_for_stall_state(false)).await?;
+            let (start_time, is_in_transit) = (self.state.lock().progress_time, AtomicBool::new(true));
+            let get_stalled_bytes = || {
+                is_in_transit.store(self.state.lock().is_waiting_for_network, Ordering::Relaxed);
+                let is_exempt =
+                    is_in_transit.load(Ordering::Relaxed) && start_time.elapsed() < reply_budget.get_transit_timeout();
+                if is_exempt { 0 } else { self.channel.get_evictable_bytes() }
+            };
+            reply_budget.wait_for_peer(get_stalled_bytes, self.wait_for_stall_state(false)).await?;
+            if is_in_transit.load(Ordering::Relaxed) {
+                reply_budget.record_transit_wait(start_time.elapsed());
+            }
         }
     }
 

@@ -21,8 +21,6 @@ use crate::socket::{count_packets_in_flight, count_received_bytes, count_receive
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// Exceeds the delay of an acknowledgment.
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_millis(100);
-/// For this long, a probe that the peer's kernel has not acknowledged may be in a congested queue, and evicts nobody.
-const TRANSIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Unread bytes may have closed the receive window, so that no answer can arrive. Such a suspension ends after this long.
 const BLOCKED_SUSPENSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The socket is polled after a quarter of the time since the probe, within these bounds.
@@ -46,7 +44,8 @@ pub(super) async fn watch_liveness(
             continue;
         }
         let probe_time = Instant::now();
-        let is_in_transit = || probe_time.elapsed() < TRANSIT_TIMEOUT && count_packets_in_flight(stream) > 0;
+        let is_in_transit =
+            || probe_time.elapsed() < reply_budget.get_transit_timeout() && count_packets_in_flight(stream) > 0;
         // A probe of all peers must not count all reply memory as stalled.
         let get_amount =
             || if probe_time.elapsed() < PROBE_TIMEOUT || is_in_transit() { 0 } else { get_stalled_bytes() };
