@@ -8,7 +8,9 @@ mod batch;
 use std::pin::Pin;
 
 use bytes::Bytes;
-use epochstore_protocol::{FragmentRequest, GatherRequest, Result, StridedSpan, StripeId, StripeLocation, StripeScope};
+use epochstore_protocol::{
+    Error, FragmentRequest, GatherRequest, Result, StridedSpan, StripeId, StripeLocation, StripeScope,
+};
 use epochstore_stripe::{BLOCK_BYTES, FragmentGather, GatherDecoding};
 use epochstore_transport::Reply;
 
@@ -46,6 +48,8 @@ impl Session {
 struct StripeGathering<'a> {
     read: StripeRead<'a>,
     parts: Vec<GatherPart<'a>>,
+    /// See [`StripeGather::is_location_cached`].
+    is_location_cached: bool,
 }
 
 impl<'a> StripeGathering<'a> {
@@ -57,7 +61,7 @@ impl<'a> StripeGathering<'a> {
     ) -> Result<Self> {
         let read = StripeRead::new(session, scope, location)?;
         let gathers = FragmentGather::split_spans(location.id, location.shape, spans)?;
-        Ok(Self { read, parts: gathers.into_iter().map(GatherPart::new).collect() })
+        Ok(Self { read, parts: gathers.into_iter().map(GatherPart::new).collect(), is_location_cached: false })
     }
 
     async fn gather_parts(mut self) -> Result<Vec<Bytes>> {
@@ -76,6 +80,13 @@ impl<'a> StripeGathering<'a> {
     async fn read_missing_parts(mut self) -> Result<Vec<Bytes>> {
         let missing_parts = self.parts.iter().filter(|part| part.result.is_none());
         let ranges = Vec::from_iter(missing_parts.flat_map(|part| part.gather.iter_block_ranges()));
+        let StripeRead { session, location, .. } = self.read;
+        if self.is_location_cached
+            && !ranges.is_empty()
+            && (self.read.has_missing_fragment() || session.find_down_indexes(location) != 0)
+        {
+            return Err(Error::FragmentNotFound);
+        }
         let blocks = if ranges.is_empty() { Vec::new() } else { Box::pin(self.read.read_ranges(&ranges)).await? };
         Ok(self.select_bytes(blocks))
     }

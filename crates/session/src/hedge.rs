@@ -31,9 +31,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 pub(crate) use self::history::HedgeHistory;
 use self::history::INITIAL_LATENCY;
-use self::policy::{
-    Action, Holder, HolderState, ProbeState, SILENCE_DURATION_MIN, WaitingRead, estimate_amplification,
-};
+use self::policy::{Action, Holder, HolderState, ProbeState, WaitingRead, estimate_amplification};
 use crate::Session;
 use crate::call::Call;
 use crate::fetches::{Fetches, HolderRequest};
@@ -378,6 +376,8 @@ impl<'a> HolderMonitor<'a> {
             },
             backlog: self.session.get_read_backlog(&placement, self.location.holders[usize::from(index)]),
         };
+        let get_silence =
+            |index: u8| self.session.get_unresponsive_time(&placement, self.location.holders[usize::from(index)]);
         let probe = self.session.shared.hedge_history.0.lock().probe;
         WaitingRead {
             holders: self.iter_indexes_outside(self.bypassed_indexes).map(describe_holder).collect(),
@@ -386,7 +386,7 @@ impl<'a> HolderMonitor<'a> {
             wait_duration: self.start_time.elapsed(),
             progress_duration: self.round.start_time - self.start_time + self.round.last_latency,
             probe: probe.map(|(send_time, price)| ProbeState { age: send_time.elapsed(), price }),
-            has_silent_holder: self.find_silent_indexes(SILENCE_DURATION_MIN) & awaited_indexes != 0,
+            silence_duration: iter_indexes(awaited_indexes).map(get_silence).max().unwrap_or_default(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use epochstore_protocol::{GroupId, GroupReply, GroupRequest, Request, Response, Result, ServerEntry};
-use epochstore_transport::{Payload, Reply};
+use epochstore_transport::{Payload, Reply, get_congestion_factor};
 use tokio::time::Instant;
 
 use crate::Session;
@@ -15,10 +15,6 @@ use crate::call::Call;
 
 /// A leader is late after this many hedge delays, and this many times the latency of recent lookups.
 const LATE_FACTOR: u32 = 4;
-/// It is not late before this many times the latency of holders either, up to the maximum. A restart's first lookups find every
-/// server busy, and would all dial their backups.
-const READ_LATENCY_FACTOR: u32 = 2;
-const LOAD_DELAY_MAX: Duration = Duration::from_secs(3);
 
 impl Session {
     /// Returns the leader's result, or an earlier answer of a backup.
@@ -33,8 +29,9 @@ impl Session {
         // The call keeps the watchdog ticking. Most lookups end before its first tick.
         let ask_backups = async {
             self.shared.events.notified().await;
-            let delay = hedge_delay.max(history.get_lookup_latency()).saturating_mul(LATE_FACTOR);
-            let delay = delay.max(LOAD_DELAY_MAX.min(history.get_read_latency() * READ_LATENCY_FACTOR));
+            // The first lookups of a restart have no history, and would all dial their backups in a storm of handshakes.
+            let delay_min = hedge_delay.saturating_mul(get_congestion_factor());
+            let delay = delay_min.max(history.get_lookup_latency()).saturating_mul(LATE_FACTOR);
             Box::pin(self.ask_backups(group, request, start_time, delay)).await
         };
         tokio::select! {

@@ -238,6 +238,10 @@ impl<'a> StripeRead<'a> {
         !self.failures.is_empty()
     }
 
+    pub fn has_missing_fragment(&self) -> bool {
+        self.failures.iter().any(|(_, error)| matches!(error, Error::FragmentNotFound))
+    }
+
     pub fn get_failed_indexes(&self) -> u32 {
         self.failures.iter().fold(0, |mask, (index, _)| mask | 1 << index)
     }

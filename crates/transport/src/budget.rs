@@ -197,3 +197,23 @@ impl Drop for StallRegistration<'_> {
         self.budget.stalls.lock().remove_stall(self.stall_id);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_older_stall_that_holds_nothing_is_not_evicted() {
+        let budget = Budget::new("test budget", 100);
+        let wait_for_peer = |amount| budget.wait_for_peer(move || amount, std::future::pending::<Result<()>>());
+        let (mut empty, holding) = (pin!(wait_for_peer(0)), wait_for_peer(60));
+        assert!(empty.as_mut().now_or_never().is_none());
+        tokio::select! {
+            result = holding => assert!(result.is_err()),
+            never = budget.evict_stalled_connections() => match never {},
+        }
+        assert!(empty.now_or_never().is_none());
+    }
+}

@@ -61,7 +61,8 @@ pub(crate) fn record_handshake(duration: Duration) {
     HANDSHAKE_COUNT.fetch_add(1, Ordering::Relaxed);
 }
 
-pub(crate) fn get_congestion_factor() -> u32 {
+/// Returns from 1 to 8 for how late the process's last handshake was.
+pub fn get_congestion_factor() -> u32 {
     (LAST_HANDSHAKE_MILLISECONDS.load(Ordering::Relaxed) / CALM_HANDSHAKE_MILLISECONDS).clamp(1, 8) as u32
 }
 

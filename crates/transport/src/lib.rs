@@ -42,7 +42,7 @@ pub use connector::{
 };
 pub use credential::Credential;
 pub use descriptors::raise_open_file_limit;
-pub use dial::is_connection_refused;
+pub use dial::{get_congestion_factor, is_connection_refused};
 pub use frame::Payload;
 pub use link::{Link, LinkCounters, LinkSchedule, TrafficClass, TransferAttributes, TransferId};
 pub use payload_queue::PayloadQueue;

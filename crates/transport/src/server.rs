@@ -23,6 +23,7 @@ use epochstore_protocol::{Error, Result, Role};
 use foldhash::fast::FixedState;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
@@ -162,6 +163,11 @@ impl<S: Service> Server<S> {
             }
             Err(error) => Err(error),
         };
+        if matches!(result, Err(Error::Io(_))) {
+            // The end of a job closes all its connections at once. A reset is never acknowledged or retransmitted.
+            // This fails only on a socket that has ended.
+            let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+        }
         match result {
             Ok(()) | Err(Error::Io(_)) => tracing::debug!(%peer, ?result, "connection ended"),
             Err(error) => tracing::warn!(%peer, %error, "closed a connection"),

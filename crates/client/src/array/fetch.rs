@@ -122,6 +122,7 @@ pub(super) async fn gather_reads(container: &Container, reads: &[&StripeRead]) -
         group: read.group,
         location: &read.location,
         spans,
+        is_location_cached: false,
     });
     let gathers = Vec::from_iter(gathers);
     let results = container.get_session().gather_stripes(container.get_id(), &gathers).await;

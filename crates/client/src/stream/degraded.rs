@@ -14,6 +14,7 @@ use epochstore_session::{MemoryAccount, MemoryCharge, MemoryUse};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::gather_cached_stripe;
 use crate::{Container, Error, Result};
 
 /// A read that selects less of its bounds than this fetches fewer bytes by decoding only its selection.
@@ -114,7 +115,7 @@ impl SharedStripe {
         spans: &[StridedSpan],
     ) -> Result<Option<Vec<Bytes>>> {
         let whole = [StridedSpan::new_contiguous(0, self.byte_count)];
-        let gather = || container.get_session().gather_stripe(container.get_scope(group), location, &whole);
+        let gather = || gather_cached_stripe(container, group, location, &whole);
         let parts = match self.payload.get_or_try_init(gather).await.map_err(Error::from) {
             Ok(parts) => parts,
             Err(error @ Error::Unavailable(_)) => return Err(error),

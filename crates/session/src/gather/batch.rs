@@ -40,6 +40,9 @@ pub struct StripeGather<'a> {
     pub location: &'a StripeLocation,
     /// Ascending, disjoint spans of its payload.
     pub spans: &'a [StridedSpan],
+    /// Whether fragments may have moved since the lookup. If some are missing or down and the others do not suffice, the
+    /// gather then fails with `FragmentNotFound` at once, instead of waiting for down holders.
+    pub is_location_cached: bool,
 }
 
 /// A stripe, with the index of its result.
@@ -60,11 +63,16 @@ impl Session {
         container: ContainerId,
         gathers: &[StripeGather<'_>],
     ) -> Vec<Result<Vec<Bytes>>> {
-        let (_activity, avoided_holders) = (self.begin_activity(), self.list_avoided_holders());
+        let _activity = self.begin_activity();
+        let avoided_holders =
+            BATCHED_STRIPE_COUNT_MIN.is_reached_by(gathers.len()).then(|| self.list_avoided_holders());
         let (mut results, mut batched, mut separate) = (vec![Ok(Vec::new()); gathers.len()], Vec::new(), Vec::new());
-        for (index, &StripeGather { group, location, spans }) in gathers.iter().enumerate() {
-            match StripeGathering::new(self, StripeScope { container, group }, location, spans) {
-                Ok(stripe) if stripe.is_batchable(&avoided_holders) => batched.push((index, stripe)),
+        for (index, &StripeGather { group, location, spans, is_location_cached }) in gathers.iter().enumerate() {
+            let stripe = StripeGathering::new(self, StripeScope { container, group }, location, spans);
+            match stripe.map(|stripe| StripeGathering { is_location_cached, ..stripe }) {
+                Ok(stripe) if avoided_holders.as_ref().is_some_and(|holders| stripe.is_batchable(holders)) => {
+                    batched.push((index, stripe))
+                }
                 Ok(stripe) => separate.push((index, stripe)),
                 Err(error) => results[index] = Err(error),
             }
@@ -121,7 +129,7 @@ impl Session {
         for parts in parts.chunk_by(|left, right| left.0 == right.0) {
             let (mut members, mut requests, mut byte_count) = (Vec::new(), Vec::new(), 0);
             for (position, &(holder, (stripe_index, part_index))) in (1..).zip(parts) {
-                let StripeGathering { read, parts: stripe_parts } = &stripes[stripe_index].1;
+                let StripeGathering { read, parts: stripe_parts, .. } = &stripes[stripe_index].1;
                 let super::GatherPart { gather, .. } = &stripe_parts[part_index];
                 let request = gather.create_request();
                 byte_count +=

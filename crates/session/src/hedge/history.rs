@@ -44,10 +44,6 @@ impl HedgeHistory {
         self.0.lock().lookup_latency
     }
 
-    pub fn get_read_latency(&self) -> Duration {
-        self.0.lock().latency.unwrap_or_default()
-    }
-
     /// A sample counts as at most a few times the estimate, so that one late leader does not delay the next hedges.
     pub fn record_lookup_latency(&self, sample: Duration) {
         let latency = &mut self.0.lock().lookup_latency;

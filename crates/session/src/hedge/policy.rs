@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::REPORT_TIMEOUT;
 use epochstore_protocol::{MEMBER_COUNT_MAX, StripeShape};
 use epochstore_transport::ReadBacklog;
 use smallvec::SmallVec;
@@ -26,7 +27,7 @@ const REFILL_DURATION_MAX: Duration = Duration::from_secs(2);
 const SAMPLE_COUNT_MIN: usize = 3;
 /// Exceeds the interval of a holder's progress reports. A holder that sends them may wait for the reader's own link, which a
 /// hedge would load further.
-pub(super) const SILENCE_DURATION_MIN: Duration = Duration::from_secs(3);
+const SILENCE_DURATION_MIN: Duration = Duration::from_secs(3);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a read knows of the holder of one fragment that it has not bypassed.
@@ -71,8 +72,8 @@ pub(super) struct WaitingRead {
     pub wait_duration: Duration,
     pub progress_duration: Duration,
     pub probe: Option<ProbeState>,
-    /// Whether a pending holder has sent nothing for [`SILENCE_DURATION_MIN`].
-    pub has_silent_holder: bool,
+    /// The longest time for which a pending holder has sent nothing.
+    pub silence_duration: Duration,
 }
 
 #[derive(Debug, PartialEq)]
@@ -103,7 +104,7 @@ impl WaitingRead {
             }
         }
         match self.check_lateness(gain_min) {
-            Action::Hedge(_) | Action::SendProbe if !self.has_silent_holder => {
+            Action::Hedge(_) | Action::SendProbe if self.silence_duration < SILENCE_DURATION_MIN => {
                 Action::Wait(SILENCE_CHECK_INTERVAL.min(admission_delay))
             }
             Action::Wait(duration) => Action::Wait(duration.min(admission_delay)),
@@ -156,8 +157,10 @@ impl WaitingRead {
         }
         let gap = self.wait_duration.saturating_sub(self.progress_duration);
         let gap_min = (gain_min / 2).max(self.progress_duration * factor / LATENCY_FACTOR_MAX);
-        if gap < gap_min {
-            return Action::Wait(gap_min - gap);
+        // No queue explains a longer silence, as of a connection that still backs off after the congestion has ended.
+        let delay = gap_min.saturating_sub(gap).min(REPORT_TIMEOUT.saturating_sub(self.silence_duration));
+        if !delay.is_zero() {
+            return Action::Wait(delay);
         }
         // The intervals grow, so a read's probes add up to a few of its requests.
         let probe = self.probe.filter(|probe| probe.age < gap.max(gain_min) / 2 + probe.price.unwrap_or(gap / 4));
@@ -196,7 +199,7 @@ mod tests {
             wait_duration: Duration::from_secs_f64(wait),
             progress_duration: Duration::from_secs_f64(progress),
             probe: None,
-            has_silent_holder: true,
+            silence_duration: SILENCE_DURATION_MIN,
         }
     }
 
@@ -209,7 +212,9 @@ mod tests {
         wait: f64,
     ) -> u32 {
         let holders = backlogs.iter().map(|&backlog| (Pending, backlog)).chain(std::iter::repeat(others)).take(16);
-        match create_read(&Vec::from_iter(holders), amplification, progress, wait).choose_action(HEDGE_DELAY, |_| Duration::ZERO) {
+        match create_read(&Vec::from_iter(holders), amplification, progress, wait)
+            .choose_action(HEDGE_DELAY, |_| Duration::ZERO)
+        {
             Action::Hedge(indexes) => indexes,
             _ => 0,
         }
@@ -220,7 +225,7 @@ mod tests {
         let holders = Vec::from_iter([(Pending, 0.0)].into_iter().chain([(Answered, 0.0); 15]));
         let mut read = create_read(&holders, 1, 0.1, 10.0);
         assert_eq!(read.choose_action(HEDGE_DELAY, |_| Duration::ZERO), Action::Hedge(1));
-        read.has_silent_holder = false;
+        read.silence_duration = Duration::ZERO;
         assert_eq!(read.choose_action(HEDGE_DELAY, |_| Duration::ZERO), Action::Wait(SILENCE_CHECK_INTERVAL));
     }
 
@@ -247,11 +252,26 @@ mod tests {
     }
 
     #[test]
+    fn a_long_silence_needs_no_gap() {
+        let holders = Vec::from_iter([(Pending, 0.0)].into_iter().chain([(Answered, 0.0); 15]));
+        let read = WaitingRead { silence_duration: REPORT_TIMEOUT, ..create_read(&holders, 8, 30.0, 31.0) };
+        assert_eq!(read.choose_action(HEDGE_DELAY, |_| Duration::ZERO), Action::Hedge(1));
+    }
+
+    #[test]
+    fn a_backlog_is_not_hedged_before_its_admission() {
+        let holders = Vec::from_iter([(Pending, 20.0)].into_iter().chain([(Answered, 0.0); 15]));
+        let (read, delay) = (create_read(&holders, 8, 1.0, 1.0), Duration::from_millis(700));
+        assert_eq!(read.choose_action(HEDGE_DELAY, |_| delay), Action::Wait(delay));
+    }
+
+    #[test]
     fn a_read_of_one_holder_needs_a_probe() {
         let choose_action = |price: Option<Option<u64>>| {
             let probe = price
                 .map(|price| ProbeState { age: Duration::from_millis(300), price: price.map(Duration::from_millis) });
-            WaitingRead { probe, ..create_read(&[(Pending, 0.0)], 16, 0.0, 1.0) }.choose_action(HEDGE_DELAY, |_| Duration::ZERO)
+            WaitingRead { probe, ..create_read(&[(Pending, 0.0)], 16, 0.0, 1.0) }
+                .choose_action(HEDGE_DELAY, |_| Duration::ZERO)
         };
         assert_eq!(choose_action(None), Action::SendProbe);
         assert!(matches!(

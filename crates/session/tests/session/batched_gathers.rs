@@ -36,8 +36,12 @@ impl StoredStripes {
 
     /// Returns the indexes of the unreadable stripes.
     async fn verify_gathers(&self) -> Vec<usize> {
-        let gathers =
-            self.stripes.iter().map(|(group, location, _)| StripeGather { group: *group, location, spans: &[SPAN] });
+        let gathers = self.stripes.iter().map(|(group, location, _)| StripeGather {
+            group: *group,
+            location,
+            spans: &[SPAN],
+            is_location_cached: false,
+        });
         let mut unreadable_indexes = Vec::new();
         for (index, result) in
             self.session.gather_stripes(CONTAINER, &Vec::from_iter(gathers)).await.into_iter().enumerate()

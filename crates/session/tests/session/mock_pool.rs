@@ -53,6 +53,8 @@ pub struct PoolState {
     /// This server takes that long per fragment instead.
     pub slow_server: Option<(ServerId, Duration)>,
     pub fetch_count: usize,
+    /// These servers take that long for each gather, however many they have.
+    pub gather_delays: BTreeMap<ServerId, Duration>,
     /// Each of these servers answers its next fetch as if the connection had failed.
     pub disconnecting_servers: BTreeSet<ServerId>,
     /// This server answers everything but fetches, as with a long queue or a hung disk.
@@ -341,6 +343,14 @@ impl Service for MockServer {
             });
             return;
         }
+        let gather_delay = self.state.lock().gather_delays.get(&self.server).copied();
+        if let (Request::Fragment { request: FragmentRequest::Gather(_), .. }, Some(delay)) = (&request, gather_delay) {
+            let (server, state) = (self.server, self.state.clone());
+            return drop(tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                state.lock().handle_request(server, request, &[], responder);
+            }));
+        }
         let slow_server = self.state.lock().slow_server.filter(|(server, _)| *server == self.server);
         let store_delay = slow_server.map_or_else(|| self.state.lock().store_delay, |(_, delay)| delay);
         if !payload.is_empty() && !store_delay.is_zero() {
@@ -412,6 +422,7 @@ impl MockPool {
             store_delay: Duration::ZERO,
             slow_server: None,
             fetch_count: 0,
+            gather_delays: BTreeMap::new(),
             disconnecting_servers: BTreeSet::new(),
             fetch_holding_server: None,
             map_request_count: 0,

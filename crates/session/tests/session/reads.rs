@@ -5,7 +5,7 @@ use epochstore_protocol::{
     Error, FragmentId, GroupId, Redundancy, Result, ServerId, ServerState, Span, StridedSpan, StripeLocation,
     StripeScope,
 };
-use epochstore_session::{Session, SessionOptions};
+use epochstore_session::{Session, SessionOptions, StripeGather};
 
 use crate::mock_pool::*;
 
@@ -258,6 +258,45 @@ async fn waiting_reads_decode_around_a_holder_that_becomes_slow_or_down() {
         let fetch_count = earlier_fetch_count + stripe.pool.lock_state().fetch_count;
         assert_eq!((gathered_bytes / PART_BYTES, fetch_count), (16, 16), "{state:?}");
         stripe.verify_range(PAYLOAD_BYTES / 16 * 7, 10).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_busy_pool_gets_at_most_a_quarter_more_for_a_slow_holder() {
+    const READ_COUNT: usize = 100;
+    let stripe = StoredStripe::store(SessionOptions::default()).await;
+    let holders = &stripe.location.holders;
+    {
+        let state = &mut *stripe.pool.lock_state();
+        state.change_server(holders[7], |entry| entry.state = ServerState::Slow);
+        state.gather_delays = holders.iter().map(|&holder| (holder, std::time::Duration::from_secs(2))).collect();
+        state.gather_delays.insert(holders[7], std::time::Duration::from_millis(2500));
+    }
+    stripe.session.refresh_map().await.unwrap();
+    // Each fragment has another run, so decoding one doubles the bytes of a read.
+    let spans = [StridedSpan { start: 0, length: 4096, stride: u64::from(PAYLOAD_BYTES) / 16 + 4096, count: 16 }];
+    let expected = Vec::from_iter(spans[0].iter_runs().flatten().map(|offset| stripe.data[offset as usize]));
+    let gathers = (0..READ_COUNT).map(|_| stripe.session.gather_stripe(SCOPE, &stripe.location, &spans));
+    for parts in futures::future::try_join_all(gathers).await.unwrap() {
+        assert!(parts.concat() == expected, "wrong bytes");
+    }
+    let (gathered_bytes, required_bytes) = (stripe.pool.lock_state().gathered_bytes, READ_COUNT * expected.len());
+    // The allowance and the budget may each have a debt of 512 KiB.
+    assert!(gathered_bytes <= required_bytes * 13 / 10 + (1 << 20), "gathered_bytes={gathered_bytes}");
+}
+
+#[tokio::test]
+async fn a_gather_from_a_cached_location_does_not_wait_for_a_down_holder() {
+    let stripe = StoredStripe::store(SessionOptions::default()).await;
+    stripe.pool.pause_server(stripe.location.holders[0]);
+    stripe.pool.lock_state().mark_down(stripe.location.holders[0]);
+    stripe.session.refresh_map().await.unwrap();
+    let (location, spans) = (&stripe.location, &[StridedSpan::new_contiguous(0, 10)]);
+    let gathers = [StripeGather { group: SCOPE.group, location, spans, is_location_cached: true }];
+    for (moved_index, expected) in [(3, Ok(stripe.data[..10].to_vec())), (9, Err(Error::FragmentNotFound))] {
+        stripe.pool.lock_state().fragments.remove(&stripe.get_fragment_key(moved_index));
+        let result = stripe.session.gather_stripes(CONTAINER, &gathers).await.remove(0);
+        assert_eq!(result.map(|parts| parts.concat()), expected);
     }
 }
 

@@ -62,6 +62,65 @@ async fn clients_that_stop_reading_are_bounded_and_closed() {
     server.assert_serving().await;
 }
 
+/// Requests 16 MiB from the address of `host_index`, whose kernel then drops all packets.
+async fn start_lossy_reader(server: &TestServer, host_index: u8) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 1, host_index], 0).into()).unwrap();
+    let mut stream = socket.connect(server.address.parse().unwrap()).await.unwrap();
+    let (credential, destination) = (server.derive_administrator(), Destination::new(&server.address));
+    authenticate_server(&mut stream, &credential, destination, std::time::Instant::now(), None).await.unwrap();
+    let drop_packet = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    socket2::SockRef::from(&stream).attach_filter(&[drop_packet]).unwrap();
+    let encode_fetch = |request_id| {
+        let frame = EncodedFrame::new(FrameKind::Request, request_id, &create_fetch(1 << 20), Payload::new()).unwrap();
+        frame.iter_parts().collect::<Vec<_>>().concat()
+    };
+    stream.write_all(&Vec::from_iter((1..=LOSSY_FETCH_COUNT).flat_map(encode_fetch))).await.unwrap();
+    stream
+}
+
+const LOSSY_FETCH_COUNT: u64 = 16;
+
+/// Ends the loss after `duration`, and returns whether all replies then arrive.
+async fn finish_lossy_reader(mut stream: TcpStream, duration: Duration) -> std::io::Result<()> {
+    tokio::time::sleep(duration).await;
+    socket2::SockRef::from(&stream).detach_filter().unwrap();
+    let mut reply_count = 0;
+    while reply_count < LOSSY_FETCH_COUNT {
+        let mut header = [0; HEADER_BYTES];
+        limit_time(stream.read_exact(&mut header)).await?;
+        let header = Header::parse_bytes(&header).unwrap();
+        limit_time(stream.read_exact(&mut vec![0; header.get_frame_bytes() - HEADER_BYTES])).await?;
+        reply_count += u64::from(header.kind == FrameKind::Reply);
+        if header.kind == FrameKind::Probe {
+            stream.write_all(&encode_frame(FrameKind::Probe, &(), &[])).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lossy_network_closes_no_connection_but_a_failed_host_does() {
+    const HOST_COUNT: u8 = 12;
+    let server = TestServer::start_new_pool();
+    // One reader holds too little memory for an eviction, and shows how long an outage may last.
+    finish_lossy_reader(start_lossy_reader(&server, 1).await, Duration::from_secs(3)).await.unwrap();
+    for (duration, is_closed) in [(Duration::from_millis(2500), false), (timeouts::RECONNECT_TIMEOUT * 5 / 4, true)] {
+        let run_reader =
+            async |host_index| finish_lossy_reader(start_lossy_reader(&server, host_index).await, duration).await;
+        let results = futures::future::join_all((1..=HOST_COUNT).map(run_reader)).await;
+        assert_eq!(results.iter().any(std::io::Result::is_err), is_closed, "duration={duration:?}: {results:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_server_resets_a_connection_that_its_peer_has_closed() {
+    let mut stream = TestServer::start_new_pool().open_authenticated_stream().await;
+    stream.shutdown().await.unwrap();
+    let error = limit_time(stream.read(&mut [0])).await.unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
 #[tokio::test]
 async fn outstanding_requests_are_bounded_by_backpressure() {
     const WINDOW_REQUEST_COUNT: usize = 16_384;
