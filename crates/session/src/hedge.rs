@@ -44,6 +44,12 @@ const PROBE_BYTES_MAX: u32 = 256 << 10;
 /// the budget, and the session treats the holder as slow for [`SLOW_DURATION`], or for as long as it stays silent.
 const SLOW_LATENCY_FACTOR: u32 = 8;
 const SLOW_DURATION: Duration = Duration::from_secs(3);
+/// Beyond the allowance, a read waits for the others' latency times the share by which decoding adds to its bytes, up to this.
+const ADDED_SHARE_MAX: f64 = 2.0;
+/// It waits this many times as long for a holder that is slow but reports no long backlog.
+const SLOW_WAIT_FACTOR: u32 = 3;
+/// A slow holder whose handshake takes this long has collapsed, and bypassing it needs no allowance.
+const COLLAPSED_CONNECT_DURATION: Duration = Duration::from_secs(3);
 /// The least interval of a read's checks for slow and late holders.
 const CHECK_INTERVAL_MIN: Duration = Duration::from_millis(15);
 
@@ -178,7 +184,8 @@ impl<'a> HolderMonitor<'a> {
             let indexes =
                 monitor.slow_indexes & !monitor.bypassed_indexes & monitor.find_silent_indexes(CHECK_INTERVAL_MIN);
             if monitor.can_decode_without(monitor.bypassed_indexes | indexes)
-                && monitor.try_charge_allowance(indexes & monitor.cost.required_indexes)
+                && monitor
+                    .try_charge_allowance(indexes & monitor.cost.required_indexes & !monitor.find_collapsed_indexes())
             {
                 monitor.bypassed_indexes |= indexes;
             }
@@ -310,7 +317,8 @@ impl<'a> HolderMonitor<'a> {
 
     fn bypass_slow_holders(&mut self, awaited_indexes: u32) {
         if awaited_indexes != 0 && self.can_decode_without(self.bypassed_indexes | awaited_indexes) {
-            match self.try_admit_decoding(awaited_indexes, awaited_indexes) {
+            let indexes = awaited_indexes & !self.find_collapsed_indexes();
+            match self.try_admit_decoding(indexes, awaited_indexes, SLOW_WAIT_FACTOR) {
                 Duration::ZERO => self.bypassed_indexes |= awaited_indexes,
                 delay => self.session.shared.watchdog.request_tick(delay.max(CHECK_INTERVAL_MIN)),
             }
@@ -318,7 +326,7 @@ impl<'a> HolderMonitor<'a> {
     }
 
     /// Returns zero if the read may decode around the running holders of `indexes` now, and otherwise the time until it may.
-    fn try_admit_decoding(&self, indexes: u32, awaited_indexes: u32) -> Duration {
+    fn try_admit_decoding(&self, indexes: u32, awaited_indexes: u32, wait_factor: u32) -> Duration {
         let mut delay = Duration::MAX;
         if self.can_decode_without(self.bypassed_indexes | awaited_indexes) {
             let latency = match self.round.reply_count > self.location.shape.parity_count.into() {
@@ -327,7 +335,7 @@ impl<'a> HolderMonitor<'a> {
             };
             let added_share = f64::from(self.cost.hedge_bytes) * f64::from(indexes.count_ones())
                 / f64::from(self.cost.required_bytes.max(1));
-            let threshold = latency.mul_f64((1.0 + added_share).min(LATE_LATENCY_FACTOR.into()));
+            let threshold = latency.mul_f64(1.0 + added_share.min(ADDED_SHARE_MAX) * f64::from(wait_factor));
             delay = threshold.saturating_sub(self.round.start_time.elapsed());
         }
         if delay.is_zero() || self.try_charge_allowance(indexes) { Duration::ZERO } else { delay }
@@ -347,7 +355,7 @@ impl<'a> HolderMonitor<'a> {
         let Some(hedge_delay) = self.session.shared.options.hedge_delay else { return Duration::MAX };
         let read = self.describe_read(awaited_indexes);
         let can_bypass_all = awaited_indexes != 0 && self.can_decode_without(self.bypassed_indexes | awaited_indexes);
-        let action = read.choose_action(hedge_delay, |indexes| self.try_admit_decoding(indexes, awaited_indexes));
+        let action = read.choose_action(hedge_delay, |indexes| self.try_admit_decoding(indexes, awaited_indexes, 1));
         let (late_indexes, interval) = match action {
             Action::Hedge(indexes) => (indexes, hedge_delay),
             Action::SendProbe => {
@@ -433,6 +441,15 @@ impl<'a> HolderMonitor<'a> {
             Call::start(self.session, &placement, self.location.holders[usize::from(index)], &request, Payload::new());
         (history.probe, history.probe_count) = (Some((send_time, None)), history.probe_count + 1);
         self.probe = call.ok().map(|call| (send_time, call));
+    }
+
+    fn find_collapsed_indexes(&self) -> u32 {
+        let placement = self.session.get_placement();
+        let is_unconnected = |holder| self.session.get_receive_age(&placement, holder).is_none();
+        match self.slow_indexes & self.find_silent_indexes(COLLAPSED_CONNECT_DURATION) {
+            0 => 0,
+            indexes => indexes & select_indexes(self.location, is_unconnected),
+        }
     }
 
     fn find_silent_indexes(&self, unresponsive_time_min: Duration) -> u32 {
