@@ -138,6 +138,8 @@ pub struct ReadCache {
     busy_page_counter: Arc<()>,
     scan_offset: usize,
     page_count_limit: usize,
+    /// The bound of `page_count_limit` that the memory limit sets.
+    capacity_page_count_max: usize,
     grown_page_count_limit: usize,
     next_growth_time: Instant,
     /// The consumed bytes of the fragments that were evicted while readers were expected.
@@ -158,6 +160,7 @@ impl ReadCache {
             busy_page_counter: Arc::default(),
             scan_offset: 0,
             page_count_limit: PAGE_COUNT_MIN,
+            capacity_page_count_max: usize::MAX,
             grown_page_count_limit: 0,
             next_growth_time: Instant::now(),
             evicted_keys: HashMap::default(),
@@ -167,16 +170,19 @@ impl ReadCache {
         }
     }
 
-    /// Sets the size up to which the cache may grow beyond its capacity.
+    /// Sets the size up to which the cache may grow. It also bounds the capacity, down to the pages that one busy page needs.
     pub fn set_memory_limit(&mut self, byte_count: usize) {
         self.grown_page_count_limit = byte_count / HUGE_PAGE_BYTES;
+        self.capacity_page_count_max = self.grown_page_count_limit.max(BUSY_PAGE_DIVISOR);
+        self.page_count_limit = self.page_count_limit.min(self.capacity_page_count_max);
     }
 
     /// Sets how many bytes are kept for expected readers in any case, within fixed bounds.
     pub fn set_capacity(&mut self, byte_count: usize) {
         let page_count = byte_count / HUGE_PAGE_BYTES;
         let fast_page_count = (page_count / FAST_CAPACITY_DIVISOR).min(self.grown_page_count_limit);
-        self.page_count_limit = page_count.clamp(PAGE_COUNT_MIN, PAGE_COUNT_MAX).max(fast_page_count);
+        let page_count = page_count.clamp(PAGE_COUNT_MIN, PAGE_COUNT_MAX).max(fast_page_count);
+        self.page_count_limit = page_count.min(self.capacity_page_count_max);
     }
 
     /// Returns the length of the longest lease that needs no other page.
@@ -494,6 +500,15 @@ mod tests {
             }
         }
         miss_count
+    }
+
+    #[test]
+    fn the_memory_limit_bounds_the_capacity() {
+        let (mut cache, now) = (ReadCache::new(), Instant::now());
+        cache.set_memory_limit(6 * HUGE_PAGE_BYTES);
+        cache.set_capacity(PAGE_COUNT_MAX * HUGE_PAGE_BYTES);
+        (0..100).for_each(|salt| drop(insert_page(&mut cache, salt, HALF_BYTES, now)));
+        assert_eq!(cache.pages.len(), 6);
     }
 
     #[test]
