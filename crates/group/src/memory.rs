@@ -38,7 +38,7 @@ pub struct MemoryBudget {
     fragment_count: AtomicU64,
     /// The part of `replica_bytes` that the payloads of inline stripes take.
     inline_bytes: AtomicU64,
-    inline_space_bytes: AtomicU64,
+    available_space_bytes: AtomicU64,
 }
 
 impl MemoryBudget {
@@ -50,7 +50,7 @@ impl MemoryBudget {
             pending_bytes: AtomicU64::new(0),
             fragment_count: AtomicU64::new(0),
             inline_bytes: AtomicU64::new(0),
-            inline_space_bytes: AtomicU64::new(INLINE_BYTES_INITIAL),
+            available_space_bytes: AtomicU64::new(INLINE_BYTES_INITIAL * INLINE_SPACE_DIVISOR),
         }
     }
 
@@ -76,7 +76,11 @@ impl MemoryBudget {
 
     /// Records the available bytes of the server's fullest target.
     pub fn set_available_space(&self, available_bytes: u64) {
-        self.inline_space_bytes.store(available_bytes / INLINE_SPACE_DIVISOR, Ordering::Relaxed);
+        self.available_space_bytes.store(available_bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_available_space(&self) -> u64 {
+        self.available_space_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns whether another inline stripe is admitted. The bound is far below every limit, so that inline stripes
@@ -84,7 +88,7 @@ impl MemoryBudget {
     pub(crate) fn has_inline_capacity(&self) -> bool {
         let bytes_max = (self.limit_bytes / INLINE_MEMORY_DIVISOR)
             .min(INLINE_BYTES_MAX)
-            .min(self.inline_space_bytes.load(Ordering::Relaxed));
+            .min(self.get_available_space() / INLINE_SPACE_DIVISOR);
         self.inline_bytes.load(Ordering::Relaxed) + self.get_pending_bytes() < bytes_max
             && self.get_retention_pressure() == RetentionPressure::None
     }
@@ -101,6 +105,11 @@ impl MemoryBudget {
     /// Returns what is left of the limit and the reserve.
     pub(crate) fn get_unused_bytes(&self) -> u64 {
         self.limit_bytes.saturating_add(self.limit_bytes / RESERVE_DIVISOR).saturating_sub(self.get_used_bytes())
+    }
+
+    /// Returns what is left below the middle of the scarce part. No single update of a large container with a quota passes that.
+    pub(crate) fn get_unreserved_bytes(&self) -> u64 {
+        (self.limit_bytes - self.limit_bytes / SCARCE_DIVISOR / 2).saturating_sub(self.get_used_bytes())
     }
 
     /// Returns what is left of the scarce part of the limit.

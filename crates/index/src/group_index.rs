@@ -200,6 +200,17 @@ impl GroupIndex {
         self.read_container(update.container, |container| container.exceeds_split_memory(update, bytes_max))
     }
 
+    /// Returns the memory of the copies that the rollbacks in `update` make.
+    pub fn estimate_rollback_bytes(&self, update: &IndexUpdate) -> usize {
+        self.read_container(update.container, |container| container.estimate_rollback_bytes(update))
+    }
+
+    /// Returns the memory that the puts and the punches of regions in `update` add beyond the history window.
+    /// `last_pin` is the container's highest pinned epoch.
+    pub fn estimate_retained_growth(&self, update: &IndexUpdate, last_pin: Option<Epoch>) -> usize {
+        self.read_container(update.container, |container| container.estimate_retained_growth(update, last_pin))
+    }
+
     /// Returns the count of the punches in `update` whose key, dkey or object has nothing to remove.
     pub fn count_empty_punches(&self, update: &IndexUpdate) -> usize {
         self.read_container(update.container, |container| {

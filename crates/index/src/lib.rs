@@ -25,6 +25,7 @@ mod container;
 mod coverage;
 mod expiry;
 mod group_index;
+mod growth;
 mod holder_lists;
 mod image;
 mod inline;

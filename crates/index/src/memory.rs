@@ -18,11 +18,11 @@ use crate::value_table::{StoredData, Version};
 const ALLOCATION_OVERHEAD_BYTES: usize = 32;
 const CONTAINER_BYTES: usize = 4096;
 const CHUNK_BYTES: usize = 352;
-const PIECE_BYTES: usize = 64;
-const STRIPE_BYTES: usize = 112;
-const EXPIRY_BYTES: usize = 96;
-const KEY_BYTES: usize = 176;
-const VERSION_BYTES: usize = 336;
+pub const PIECE_BYTES: usize = 64;
+pub const STRIPE_BYTES: usize = 112;
+pub const EXPIRY_BYTES: usize = 96;
+pub const KEY_BYTES: usize = 176;
+pub const VERSION_BYTES: usize = 336;
 const PUNCH_BYTES: usize = 304;
 const INTENT_BYTES: usize = 384;
 /// A cut adds the expiry of the piece, and typically two remainders with bounds of their own.

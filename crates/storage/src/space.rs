@@ -131,6 +131,18 @@ impl Space {
         self.iter_limits().map(get_level).max().unwrap_or_default()
     }
 
+    /// Like [`Self::get_log_level`], but `Scarce` once the replicas and their reserve have a third of the space that
+    /// fragments leave. A log doubles before its next image, and then still leaves a third.
+    pub fn get_admission_level(&self) -> UsageLevel {
+        let is_scarce = |limit: Limit| {
+            let available_bytes =
+                limit.remaining_bytes.saturating_sub(limit.fixed_reserve_bytes + limit.replica_reserve_bytes);
+            available_bytes < 2 * (self.replica_bytes + limit.replica_reserve_bytes)
+        };
+        let level_min = if self.iter_limits().any(is_scarce) { UsageLevel::Scarce } else { UsageLevel::Available };
+        self.get_log_level().max(level_min)
+    }
+
     /// Returns the part of the reserve that is kept as free segments, besides the spare file. A restart stores a new image
     /// of every replica before it removes the old one. In a full file system, or at an invisible quota,
     /// compaction must still be able to empty a segment.

@@ -528,6 +528,11 @@ impl Target {
         self.shared.get_space().get_log_level()
     }
 
+    /// Like [`Self::get_log_level`], but `Scarce` while containers with a quota must leave the log space to others.
+    pub fn get_admission_level(&self) -> UsageLevel {
+        self.shared.get_space().get_admission_level()
+    }
+
     /// Returns how long the current write has made no progress, or zero if there is none.
     pub fn get_stall_duration(&self) -> Duration {
         self.shared.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())

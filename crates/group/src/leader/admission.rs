@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_index::{GroupIndex, IndexUpdate};
 use epochstore_protocol::{
-    CommitId, CommitPart, ContainerId, Error, INDEX_REPLICA_COUNT, Mutation, Resource, Result, UsageLevel, ValueData,
-    sum_stored_bytes,
+    CommitId, CommitPart, ContainerId, Error, Mutation, Resource, Result, UsageLevel, ValueData, sum_stored_bytes,
 };
 
 use super::Leader;
+use super::shares::has_share;
 use crate::context::Context;
 
 /// Upper bound of the key and value bytes of a commit that counts as a small record.
@@ -20,6 +20,8 @@ const RECORD_BYTES_MAX: usize = 512;
 const VALUE_OVERHEAD_BYTES: usize = 64;
 /// The count of small commits of each [`Growth`] that a container can make beyond the level that refuses them.
 const ALLOWANCE_COMMIT_COUNT: usize = 32;
+/// The index memory of the most values that a small commit can have.
+const SMALL_GROWTH_BYTES_MAX: u64 = 4 << 10;
 /// The memory that an entry takes once it is applied, per byte of its encoding.
 const LOG_EXPANSION_FACTOR: usize = 4;
 /// A server's commits in flight may take one part in this many of its unused memory. Its backups, whose usage is
@@ -63,6 +65,10 @@ impl Allowances {
         let commits = self.0.entry((container, growth)).or_default();
         commits.contains(&id) || commits.len() < ALLOWANCE_COMMIT_COUNT && commits.insert(id)
     }
+
+    fn reset_container(&mut self, container: ContainerId) {
+        self.0.extract_if((container, Growth::Removal)..=(container, Growth::Data), |_, _| true).for_each(drop);
+    }
 }
 
 impl Leader {
@@ -80,7 +86,8 @@ impl Leader {
             return Ok(());
         }
         self.check_usage_levels(id, update, is_bulk_removal, context)?;
-        self.check_memory_share(id, update, is_bulk_removal, context)?;
+        let rollback_bytes = self.check_rollback_memory(update, context)?;
+        self.check_shares(id, update, is_bulk_removal, rollback_bytes, context)?;
         self.check_memory_growth(update, is_bulk_removal, context)?;
         // Deletions and values without a stripe add no bytes, so no quota refuses them.
         let inline_bytes: usize = update.iter_inline_stripes().map(|stripe| stripe.payload.len()).sum();
@@ -101,44 +108,69 @@ impl Leader {
         (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR).max(self.log.get_update_memory_bytes()) as u64
     }
 
-    /// While a replica's index memory is scarce, lets a container with a quota have at most as much as it leaves to others.
-    ///
-    /// A server's replicas have different leaders, so each group admits an equal part of that.
-    fn check_memory_share(
+    /// Returns the memory of the copies that the rollbacks in `update` make, unless that exceeds the group's part.
+    fn check_rollback_memory(&self, update: &IndexUpdate, context: &Context) -> Result<u64> {
+        if update.iter_rollback_epochs().next().is_none() {
+            return Ok(0);
+        }
+        let byte_count = self.replica.state.index.estimate_rollback_bytes(update) as u64;
+        let (_, bytes_max) = self.compute_growth_limits(update.get_container(), context);
+        if byte_count <= bytes_max {
+            return Ok(byte_count);
+        }
+        Err(Error::NoSpace(format!(
+            "the rollback needs {byte_count} bytes of index memory in group {}, and server {} has {bytes_max} for it",
+            self.group, context.options.instance.server
+        )))
+    }
+
+    /// While a resource is scarce on a replica, refuses what grows the index of a container that exceeds its share.
+    fn check_shares(
         &mut self,
         id: CommitId,
         update: &IndexUpdate,
         is_bulk_removal: bool,
+        rollback_bytes: u64,
         context: &mut Context,
     ) -> Result<()> {
-        let (container, index, catalog) = (update.get_container(), &self.replica.state.index, &context.catalog);
-        if !catalog.quotas.contains_key(&container) || catalog.containers.len() == 1 {
+        let (container, index) = (update.get_container(), &self.replica.state.index);
+        if !has_share(container, context) {
             return Ok(());
         }
-        let replica_count =
-            (INDEX_REPLICA_COUNT * context.get_group_count()).div_ceil(context.get_server_count().max(1));
-        let share_bytes = context.options.memory.get_scarce_bytes() / replica_count.max(1) as u64;
         let used_bytes = index.get_container_memory_bytes(container) as u64;
-        let backup_levels = self.log.iter_usage_levels().map(|(_, levels)| levels.get_level(Resource::IndexMemory));
-        let level = backup_levels.fold(context.options.memory.get_level(), Ord::max);
-        if level == UsageLevel::Available || used_bytes <= share_bytes {
-            for growth in [Growth::NewRecord, Growth::RemovalRecord, Growth::RemovalDocument] {
-                self.share_allowances.0.remove(&(container, growth));
+        let exceeded = self.list_shares(context).into_iter().filter(|share| used_bytes > share.data_bytes);
+        let Some(share) = exceeded.min_by_key(|share| share.update_bytes) else {
+            self.share_allowances.reset_container(container);
+            return Ok(());
+        };
+        let record = context.catalog.containers.get(&container);
+        let is_admitted = match classify_update(update, is_bulk_removal, index) {
+            Growth::Removal => true,
+            growth @ (Growth::Restructuring | Growth::RecordUpdate) => {
+                let last_pin = record.and_then(|record| record.retention.pins.last().copied());
+                let growth_bytes = rollback_bytes + index.estimate_retained_growth(update, last_pin) as u64;
+                growth_bytes == 0
+                    || used_bytes + growth_bytes <= share.update_bytes
+                    || growth_bytes <= self.compute_growth_limits(container, context).1.max(SMALL_GROWTH_BYTES_MAX)
+                        && self.share_allowances.try_consume(id, container, growth)
             }
+            growth @ (Growth::NewRecord | Growth::RemovalRecord | Growth::RemovalDocument) => {
+                self.share_allowances.try_consume(id, container, growth)
+            }
+            Growth::Data => false,
+        };
+        if is_admitted {
             return Ok(());
         }
-        let growth = classify_update(update, is_bulk_removal, index);
-        if growth < Growth::NewRecord
-            || growth < Growth::Data && self.share_allowances.try_consume(id, container, growth)
-        {
-            return Ok(());
-        }
+        let error = Error::NoSpace(format!(
+            "container {:?} has an index of {used_bytes} bytes in group {}, and with a quota it may have {} while {} is scarce",
+            record.map_or("", |record| &record.name),
+            self.group,
+            share.data_bytes,
+            share.resource
+        ));
         self.log.refresh_usage_levels(context);
-        let name = context.catalog.containers.get(&container).map_or("", |record| &record.name);
-        Err(Error::NoSpace(format!(
-            "container {name:?} uses {used_bytes} bytes of index memory in group {}, and with a quota it may use {share_bytes} while that is scarce",
-            self.group
-        )))
+        Err(error)
     }
 
     fn check_memory_growth(&self, update: &IndexUpdate, is_bulk_removal: bool, context: &Context) -> Result<()> {
@@ -147,7 +179,8 @@ impl Leader {
         if update.iter_inline_stripes().next().is_some() && !memory.has_inline_capacity() {
             return Err(Error::NoSpace(format!("server {own_server} has reached its bound of inline stripes")));
         }
-        if state.index.exceeds_split_memory(update, memory.get_unused_bytes().try_into().unwrap_or(usize::MAX)) {
+        let (split_bytes_max, _) = self.compute_growth_limits(update.get_container(), context);
+        if state.index.exceeds_split_memory(update, split_bytes_max.try_into().unwrap_or(usize::MAX)) {
             return Err(Error::NoSpace(format!(
                 "server {own_server} lacks the index memory to split the extents that the write overlaps in group {}",
                 self.group

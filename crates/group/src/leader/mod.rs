@@ -16,6 +16,7 @@ mod quota;
 mod reads;
 mod restart_gaps;
 mod retention;
+mod shares;
 mod time_limits;
 
 use std::collections::BTreeSet;

@@ -148,14 +148,66 @@ fn deletions_of_absent_keys_leave_nothing_and_are_bounded() {
     assert_eq!(cluster.get_view(FIRST).unwrap().index.get_memory_bytes(), memory_bytes);
 }
 
+fn set_quota_beside_other_container(cluster: &mut Cluster) {
+    let creation = PoolRequest::CreateContainer { token: 7, name: "other".into(), options: Default::default() };
+    cluster.call_pool(&creation).unwrap();
+    cluster.call_pool(&PoolRequest::SetQuota { container: CONTAINER, limit_bytes: Some(u64::MAX) }).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+}
+
+fn record_snapshot(cluster: &mut Cluster, epoch: Epoch) {
+    let (token, container, name) = (epoch.0 as _, CONTAINER, epoch.to_string());
+    cluster.call_pool(&PoolRequest::RecordSnapshot { token, container, name, epoch, lifetime: None }).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+}
+
+#[test]
+fn above_its_share_a_container_changes_only_what_adds_no_index() {
+    let mut cluster = start_with_memory_limit(6);
+    set_quota_beside_other_container(&mut cluster);
+    let (small_epoch, _) = cluster.write(&[FIRST], 1);
+    record_snapshot(&mut cluster, small_epoch);
+    let epochs = Vec::from_iter((0..).map_while(|number| commit_mutation(&mut cluster, &build_put(number, 8)).ok()));
+    let count_admitted = |cluster: &mut Cluster, mutations: Vec<Mutation>| {
+        mutations.iter().filter(|mutation| commit_mutation(cluster, mutation).is_ok()).count()
+    };
+    assert_eq!(count_admitted(&mut cluster, vec![build_put(0, 16); 40]), 40, "replacements of an unpinned value");
+    let large_epoch = epochs[epochs.len() - 1];
+    record_snapshot(&mut cluster, large_epoch);
+    let replacements = (1..=40).map(|number| build_put(number, 8)).collect();
+    assert_eq!(count_admitted(&mut cluster, replacements), 32, "replacements of pinned values");
+    assert_memory_refusal(commit_mutation(&mut cluster, &build_put(0, 400)));
+
+    let removal = vec![Mutation::PunchValue(KEY), build_put(100, 8)];
+    let part = CommitPart { group: FIRST, stripes: Vec::new(), writes: vec![removal] };
+    let commit = cluster.build_commit_from_parts(vec![part]);
+    cluster.commit(&commit).unwrap();
+    assert_memory_refusal(commit_mutation(&mut cluster, &Mutation::Rollback { object: None, epoch: large_epoch }));
+    commit_mutation(&mut cluster, &Mutation::Rollback { object: None, epoch: small_epoch }).unwrap();
+}
+
+#[test]
+fn scarce_log_space_of_any_replica_refuses_only_a_container_with_a_quota_above_its_share() {
+    for replica_index in 0..4 {
+        let mut cluster = Cluster::start(7);
+        cluster.write(&[FIRST], 1);
+        let server = cluster.get_replicas(FIRST)[replica_index];
+        set_log_space(&mut cluster, server, UsageLevel::Scarce);
+        assert!((0..100).all(|number| commit_mutation(&mut cluster, &build_put(number, 2000)).is_ok()));
+        set_quota_beside_other_container(&mut cluster);
+        let result = commit_mutation(&mut cluster, &build_put(100, 2000));
+        assert!(matches!(&result, Err(Error::NoSpace(message)) if message.contains("log space")), "{result:?}");
+        commit_mutation(&mut cluster, &Mutation::PunchObject(KEY.object)).unwrap();
+        cluster.run_until_idle();
+        commit_mutation(&mut cluster, &build_put(100, 2000)).unwrap();
+    }
+}
+
 #[test]
 fn a_container_with_a_quota_leaves_index_memory_to_the_others() {
     for value_bytes in [8, 2000] {
         let mut cluster = start_with_memory_limit(5);
-        let creation = PoolRequest::CreateContainer { token: 7, name: "other".into(), options: Default::default() };
-        cluster.call_pool(&creation).unwrap();
-        cluster.call_pool(&PoolRequest::SetQuota { container: CONTAINER, limit_bytes: Some(u64::MAX) }).unwrap();
-        cluster.run_for(Duration::from_secs(1));
+        set_quota_beside_other_container(&mut cluster);
         let mut results = (0..).map(|number| commit_mutation(&mut cluster, &build_put(number, value_bytes)));
         assert_memory_refusal(results.find(Result::is_err).unwrap());
         let memory_bytes = cluster.get_view(FIRST).unwrap().index.get_memory_bytes() as u64;

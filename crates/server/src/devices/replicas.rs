@@ -152,7 +152,7 @@ impl ReplicaStore {
     }
 
     pub(crate) fn get_log_level(&self) -> UsageLevel {
-        self.selector.get_targets()[self.current_index].get_log_level()
+        self.selector.get_targets()[self.current_index].get_admission_level()
     }
 
     /// Returns whether the current device is full and another one is not, so that [`Self::begin_move`] may find a better one.
