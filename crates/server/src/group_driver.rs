@@ -22,6 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::devices::{ReplicaStore, TargetSelector};
 use crate::group_hosts::LocalHosts;
+use crate::rollback_audit::RollbackRecord;
 use crate::view::PoolView;
 
 /// Inputs that are handled between two flushes. Larger batches share more log appends, but hold the host longer.
@@ -40,7 +41,7 @@ const BATCH_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Work for a driver.
 pub(crate) enum Input {
     Event(Event),
-    Request { group: GroupId, request: GroupRequest, responder: Responder },
+    Request { group: GroupId, request: GroupRequest, responder: Responder, rollback: Option<Box<RollbackRecord>> },
     Command { group: GroupId, command: MaintenanceCommand, reply: oneshot::Sender<Result<Vec<Result<()>>>> },
     ReplicasMoved { move_id: u64 },
 }
@@ -143,7 +144,7 @@ pub(crate) struct GroupDriver {
     is_on_network_thread: bool,
     has_large_image: bool,
     last_token: u64,
-    responders: HashMap<u64, Responder>,
+    responders: HashMap<u64, (Responder, Option<Box<RollbackRecord>>)>,
     command_replies: HashMap<u64, oneshot::Sender<Result<Vec<Result<()>>>>>,
     outboxes: HashMap<ServerId, Vec<(GroupId, Bytes)>>,
     #[cfg(feature = "fault-injection")]
@@ -294,8 +295,8 @@ impl GroupDriver {
                 }
                 event
             }
-            Input::Request { group, request, responder } => {
-                self.responders.insert(token, responder);
+            Input::Request { group, request, responder, rollback } => {
+                self.responders.insert(token, (responder, rollback));
                 Event::Request { token, group, request }
             }
             Input::Command { group, command, reply } => {
@@ -312,7 +313,10 @@ impl GroupDriver {
     fn execute_action(&mut self, action: Action) {
         match action {
             Action::Reply { token, result } => {
-                if let Some(responder) = self.responders.remove(&token) {
+                if let Some((responder, rollback)) = self.responders.remove(&token) {
+                    if let (Some(record), Ok(epochstore_protocol::GroupReply::Epoch(epoch))) = (rollback, &result) {
+                        record.write_to_log(*epoch);
+                    }
                     responder.send(result.map(Response::Group));
                 }
             }

@@ -22,6 +22,7 @@ mod log_queue;
 mod memory_limit;
 mod metrics;
 mod process;
+mod rollback_audit;
 mod service;
 mod speed;
 mod upgrade;
