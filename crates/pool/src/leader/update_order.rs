@@ -6,15 +6,21 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use epochstore_protocol::{
     Catalog, CheckpointId, ContainerId, Error, PoolRequest, Result, ServerId, Ticket, UpdateAttempt, encode,
 };
+use tokio::time::Instant;
 
 use super::Leader;
 
 /// Upper bound of the remembered subjects.
 const SUBJECT_COUNT_MAX: usize = 65_536;
+/// A subject is reserved for this many intervals between the last two refusals of a caller, which backs off.
+const RESERVATION_INTERVAL_COUNT: u32 = 4;
+/// Bounds the delay of other updates if that caller has died.
+const RESERVATION_DURATION_MAX: Duration = Duration::from_secs(8);
 
 /// What an update changes.
 #[derive(Hash)]
@@ -42,6 +48,32 @@ struct SubjectState {
     effect: u64,
     /// At least the highest admitted ticket of an update with another effect.
     conflict_sequence: u64,
+    refusal: Option<Refusal>,
+}
+
+/// The last refusal of the effect that has waited longest. A caller whose round trip exceeds the interval of conflicting
+/// updates would never pass, so its second refusal reserves the subject for its next attempt.
+#[derive(Clone, Copy)]
+struct Refusal {
+    sequence: u64,
+    effect: u64,
+    time: Instant,
+    reservation_end: Instant,
+}
+
+impl SubjectState {
+    fn record_refusal(&mut self, sequence: u64, effect: u64, now: Instant) {
+        let duration = match self.refusal.filter(|last| now < last.time + RESERVATION_DURATION_MAX) {
+            Some(last) if last.effect != effect || last.sequence >= sequence => return,
+            Some(last) => ((now - last.time) * RESERVATION_INTERVAL_COUNT).min(RESERVATION_DURATION_MAX),
+            None => Duration::ZERO,
+        };
+        self.refusal = Some(Refusal { sequence, effect, time: now, reservation_end: now + duration });
+    }
+
+    fn is_reserved_against(&self, effect: u64, now: Instant) -> bool {
+        self.refusal.is_some_and(|refusal| refusal.effect != effect && now < refusal.reservation_end)
+    }
 }
 
 #[derive(Default)]
@@ -95,15 +127,20 @@ impl UpdateOrder {
         }
     }
 
-    /// Records `update` and returns true, unless a conflicting update with a higher ticket has been admitted.
-    fn try_admit_update(&mut self, update: &OrderedUpdate) -> bool {
+    /// Records `update` and returns true, unless a conflicting update with a higher ticket has been admitted, or one has
+    /// reserved a subject.
+    fn try_admit_update(&mut self, update: &OrderedUpdate, now: Instant) -> bool {
         let (sequence, effect) = (update.ticket.sequence, update.effect);
         let is_superseded = |state: &SubjectState| {
             sequence < if state.effect == effect { state.conflict_sequence } else { state.sequence }
         };
-        if sequence < self.evicted_sequence
-            || update.subjects.iter().filter_map(|subject| self.subjects.get(subject)).any(is_superseded)
-        {
+        let iter_states = || update.subjects.iter().filter_map(|subject| self.subjects.get(subject));
+        if sequence < self.evicted_sequence || iter_states().any(|state| state.is_reserved_against(effect, now)) {
+            return false;
+        } else if iter_states().any(is_superseded) {
+            for &subject in &update.subjects {
+                self.subjects.entry(subject).and_modify(|state| state.record_refusal(sequence, effect, now));
+            }
             return false;
         }
         if self.subjects.len() >= SUBJECT_COUNT_MAX {
@@ -112,6 +149,7 @@ impl UpdateOrder {
         }
         for &subject in &update.subjects {
             let state = self.subjects.entry(subject).or_default();
+            state.refusal.take_if(|refusal| refusal.effect == effect);
             if state.effect != effect {
                 state.conflict_sequence = state.sequence;
             }
@@ -139,11 +177,11 @@ impl Leader {
         let ticket = update.ticket;
         let is_issued =
             ticket.leadership == self.leadership && ticket.sequence < self.ticket_count.load(Ordering::Relaxed);
-        if is_issued && self.update_order.lock().try_admit_update(update) {
+        if is_issued && self.update_order.lock().try_admit_update(update, Instant::now()) {
             return Ok(());
         }
         Err(Error::OutcomeUnknown(format!(
-            "the update with {ticket:?} arrived after a later update of its subject, or after a change of the leader"
+            "the update with {ticket:?} arrived after a later update of its subject, during a reservation for another, or after a change of the leader"
         )))
     }
 }
@@ -154,7 +192,27 @@ mod tests {
 
     fn try_admit(order: &mut UpdateOrder, sequence: u64, subject: u64, effect: u64) -> bool {
         let ticket = Ticket { sequence, ..Ticket::default() };
-        order.try_admit_update(&OrderedUpdate { ticket, subjects: vec![subject], effect })
+        order.try_admit_update(&OrderedUpdate { ticket, subjects: vec![subject], effect }, Instant::now())
+    }
+
+    #[test]
+    fn a_repeated_refusal_reserves_the_subject_until_the_next_attempt_or_for_a_bounded_time() {
+        for is_repeated in [true, false] {
+            let (mut order, start_time) = (UpdateOrder::default(), Instant::now());
+            let mut try_admit_at = |sequence, effect, milliseconds| {
+                let update =
+                    OrderedUpdate { ticket: Ticket { sequence, ..Ticket::default() }, subjects: vec![1], effect };
+                order.try_admit_update(&update, start_time + Duration::from_millis(milliseconds))
+            };
+            assert!(try_admit_at(2, 1, 0) && !try_admit_at(1, 2, 250) && !try_admit_at(1, 2, 300));
+            assert!(try_admit_at(4, 1, 500) && !try_admit_at(3, 2, 750));
+            assert!(!try_admit_at(6, 1, 1000));
+            if is_repeated {
+                assert!(try_admit_at(5, 2, 1250) && try_admit_at(7, 1, 1260));
+            } else {
+                assert!(try_admit_at(7, 1, 2750) && !try_admit_at(5, 2, 2760));
+            }
+        }
     }
 
     #[test]
