@@ -11,9 +11,9 @@ use epochstore_archive::{
     Archive, ArchiveHeader, ArchiveId, Part, Pipeline, Progress, RecordLoad, RecordStream, run_blocking, sync_directory,
 };
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, RUN_OBJECT, SETTINGS_DKEY};
-use epochstore_client::{Container, DeltaReader, Epoch, Error, PendingBatch, ReadPosition, Result};
+use epochstore_client::{Container, DeltaReader, Epoch, Error, PendingBatch, ReadPosition, Result, Snapshot};
 use epochstore_dataset::{Run, TransferOptions};
-use epochstore_protocol::{CatalogVersion, draw_random_bytes};
+use epochstore_protocol::{CatalogVersion, CheckpointId, draw_random_bytes};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::contents::{BACKUP_KIND, Base, Checkpoint, Description, build_record, encode_versioned};
@@ -104,10 +104,49 @@ impl BackupWriter<'_> {
             None => None,
         };
         // A process may have been killed between its snapshots and its header.
-        self.snapshots.release_snapshots(&Vec::from_iter(previous.iter().map(|base| base.description.epoch))).await?;
-        // In this order, the backup has all that a job wrote before one of these checkpoints.
-        let checkpoints = self.snapshots.hold_checkpoints(&self.set).await?;
-        let snapshot = self.snapshots.create_snapshot().await?;
+        let base_epochs = Vec::from_iter(previous.iter().map(|base| base.description.epoch));
+        self.snapshots.release_snapshots(&base_epochs).await?;
+        let result = Box::pin(self.create_header(number, previous, &base_epochs)).await;
+        // No repetition continues a backup without a header. After an outage, the next one releases the snapshots.
+        if matches!(&result, Err(error) if !matches!(error, Error::Unavailable(_) | Error::OutcomeUnknown(_))) {
+            let _ = self.snapshots.release_snapshots(&base_epochs).await;
+        }
+        result
+    }
+
+    /// Takes the snapshots of a new backup. While the catalog has no room for all, it copies the oldest checkpoints first.
+    async fn take_snapshots(&self, base_epochs: &[Epoch]) -> Result<(Vec<Checkpoint>, Snapshot)> {
+        loop {
+            // In this order, the backup has all that a job wrote before one of these checkpoints.
+            let attempt = async {
+                Ok((self.snapshots.hold_checkpoints(&self.set).await?, self.snapshots.create_snapshot().await?))
+            };
+            match attempt.await {
+                Err(Error::NoSpace(_)) if Box::pin(self.export_held_checkpoints(base_epochs)).await? > 0 => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Copies the run's checkpoints that have a snapshot of the set, and returns their count. It releases all snapshots
+    /// but those at `base_epochs`.
+    async fn export_held_checkpoints(&self, base_epochs: &[Epoch]) -> Result<usize> {
+        let (run, mut exported_count) = (Run::new_on_static_runtime(self.container.clone()), 0);
+        let mut snapshots = self.snapshots.list_snapshots().await?;
+        snapshots.retain(|epoch, _| !base_epochs.contains(epoch));
+        for info in run.list_checkpoints().await? {
+            let Some(snapshot) = info.snapshot.and_then(|own| snapshots.remove(&own.epoch)) else { continue };
+            let (id, name) = (CheckpointId { serial: info.id, step: info.step }, snapshot.name.clone());
+            run.export_snapshot((id, snapshot), &self.set.locate_checkpoint(id.serial)?, &self.options).await?;
+            self.snapshots.release_snapshot(&name).await?;
+            exported_count += 1;
+        }
+        self.snapshots.release_snapshots(base_epochs).await?;
+        Ok(exported_count)
+    }
+
+    async fn create_header(&self, number: u32, previous: Option<Backup>, base_epochs: &[Epoch]) -> Result<Backup> {
+        let (checkpoints, snapshot) = self.take_snapshots(base_epochs).await?;
         let (epoch, restored_version) = (snapshot.epoch, self.get_restored_version());
         let (run_object, position) = (self.container.open_object(RUN_OBJECT)?, ReadPosition::Epoch(epoch));
         let keep_count = run_object.get(SETTINGS_DKEY, KEEP_COUNT_AKEY, &position).await?.value;

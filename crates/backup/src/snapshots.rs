@@ -63,13 +63,17 @@ impl<'a> SetSnapshots<'a> {
     /// Deletes all but those at `needed_epochs`.
     pub(crate) async fn release_snapshots(&self, needed_epochs: &[Epoch]) -> Result<()> {
         for snapshot in self.list_own_snapshots().await?.filter(|snapshot| !needed_epochs.contains(&snapshot.epoch)) {
-            match self.container.delete_snapshot(&snapshot.name).await {
-                // A credential with more rights has written to this set, and its next backup deletes the snapshot.
-                Ok(()) | Err(Error::NotFound(_) | Error::PermissionDenied(_)) => {}
-                Err(error) => return Err(error),
-            }
+            self.release_snapshot(&snapshot.name).await?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn release_snapshot(&self, name: &str) -> Result<()> {
+        match self.container.delete_snapshot(name).await {
+            // A credential with more rights has written to this set, and its next backup deletes the snapshot.
+            Ok(()) | Err(Error::NotFound(_) | Error::PermissionDenied(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     async fn list_own_snapshots(&self) -> Result<impl Iterator<Item = Snapshot>> {

@@ -16,8 +16,8 @@ use crate::{Container, Error, OwnedArray, Result};
 
 /// Upper bound of the concurrent commits. A batch of small entries needs one in most groups.
 const COMMIT_COUNT_MAX: usize = 512;
-/// Exists while [`DeltaWriter::finish_state`] runs.
-const SNAPSHOT_NAME: &str = "unfinished-restore";
+/// Precedes the writer's fence token in the name of the snapshot that exists while [`DeltaWriter::finish_state`] runs.
+const SNAPSHOT_PREFIX: &str = "unfinished-restore";
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// Applies the batches of deltas. One delta must be complete before the next begins.
@@ -65,15 +65,33 @@ impl DeltaWriter {
         for &object in staged_objects {
             commit_in_all_groups(Mutation::PunchObject(convert_array_object(object))).await?;
         }
-        match container.delete_snapshot(SNAPSHOT_NAME).await {
-            Ok(()) | Err(Error::NotFound(_)) => {}
-            Err(error) => return Err(error),
-        }
+        self.delete_own_and_earlier_snapshots().await?;
+        let name = format!("{SNAPSHOT_PREFIX}-{}", container.get_fence_token().unwrap_or(0));
         // A directory has the time of its value with the highest epoch. Among equal epochs, the stored times decide.
-        let epoch = container.create_expiring_snapshot(SNAPSHOT_NAME, SNAPSHOT_LIFETIME).await?.epoch;
+        let epoch = container.create_expiring_snapshot(&name, SNAPSHOT_LIFETIME).await?.epoch;
         let object = Some(container.open_file_tree_object().get_id());
-        commit_in_all_groups(Mutation::Rollback { object, epoch }).await?;
-        container.delete_snapshot(SNAPSHOT_NAME).await
+        let result = commit_in_all_groups(Mutation::Rollback { object, epoch }).await;
+        if let Ok(_) | Err(Error::Fenced { .. }) = result {
+            self.delete_own_and_earlier_snapshots().await?;
+        }
+        result.map(drop)
+    }
+
+    /// A writer that has been fenced must leave the snapshot of its successor. That of release 0.6 has no token.
+    async fn delete_own_and_earlier_snapshots(&self) -> Result<()> {
+        let own_token = self.container.get_fence_token().unwrap_or(0);
+        for snapshot in self.container.list_snapshots().await? {
+            let Some(suffix) = snapshot.name.strip_prefix(SNAPSHOT_PREFIX) else { continue };
+            let token =
+                if suffix.is_empty() { Some(0) } else { suffix.strip_prefix('-').and_then(|text| text.parse().ok()) };
+            if token.is_some_and(|token: u64| token <= own_token) {
+                match self.container.delete_snapshot(&snapshot.name).await {
+                    Ok(()) | Err(Error::NotFound(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn commit_in_groups(&self, operations: BTreeMap<GroupId, Vec<WriteOperation>>) -> Result<()> {
