@@ -52,12 +52,22 @@ def build_parser() -> argparse.ArgumentParser:
 
 def run_export(pool: epochstore.Pool, arguments: argparse.Namespace) -> None:
     """Run `export-netcdf`."""
+    from epochstore._cdf5_selection import is_exported
     from epochstore.netcdf import export_cdf5, export_netcdf
 
     if arguments.part and arguments.step is None and arguments.id is None:
         raise epochstore.InvalidArgumentError("--part needs --step or --id, because the latest checkpoint can change")
     options = {"variables": arguments.variables, "overwrite": arguments.overwrite, "worker_count": arguments.workers}
-    with pool.container(arguments.container).open_checkpoint(arguments.step, id=arguments.id) as checkpoint:
+    run = pool.container(arguments.container)
+    try:
+        checkpoint = run.open_checkpoint(arguments.step, id=arguments.id)
+    except epochstore.NotFoundError:
+        is_cdf5 = arguments.cdf5 or arguments.part
+        if not (is_cdf5 and is_exported(arguments.file, run, arguments.step, arguments.id, arguments.variables)):
+            raise
+        print(f"{arguments.file} is complete")
+        return
+    with checkpoint:
         if not (arguments.cdf5 or arguments.part):
             export_netcdf(checkpoint, arguments.file, **options)
         elif (state := export_cdf5(checkpoint, arguments.file, part=arguments.part, **options)).is_complete:

@@ -84,6 +84,14 @@ class SegmentedExport:
         self._remove_directory(directory)
         return ExportState(self._segment_count, 0, self._written_bytes)
 
+    def has_output(self) -> bool:
+        """Return whether any export has created the file or its partial directory."""
+        return self._path.exists() or self._partial_path.exists()
+
+    def is_started(self) -> bool:
+        """Return whether this export has."""
+        return any(self._partial_path.glob(f"{self._digest}-*")) or self._is_published()
+
     def _is_published(self) -> bool:
         if not self._path.is_file() or self._path.stat().st_size != self._layout.file_bytes:
             return False

@@ -21,6 +21,7 @@ import h5py
 from epochstore._arguments import check_integer, check_step
 from epochstore._cdf5_export import ExportState, SegmentedExport
 from epochstore._cdf5_layout import build_layout
+from epochstore._cdf5_selection import format_selection
 from epochstore._netcdf_classic import DATA_MODELS, open_classic_file
 from epochstore._netcdf_encoding import encode_arrays, legalize_names, restore_complex_types
 from epochstore._netcdf_hdf5 import open_hdf5_file
@@ -165,9 +166,17 @@ def export_cdf5(
     """
     part, names, worker_count = check_part(part), _check_names(variables), _resolve_worker_count(worker_count)
     with _protect_source(checkpoint) as protected:
-        source = protected._get_native().compute_source_digest().hex()
-        layout = build_layout(*select_variables(protected, names), protected.step, source)
-        return SegmentedExport(protected, layout, Path(path).absolute(), overwrite).run_part(part, worker_count)
+        selection, output_path = select_variables(protected, names), Path(path).absolute()
+
+        def plan_export(source: str) -> SegmentedExport:
+            return SegmentedExport(protected, build_layout(*selection, protected.step, source), output_path, overwrite)
+
+        digest = protected._get_native().compute_source_digest().hex()
+        export = plan_export(f"{digest} {format_selection(protected, selection[0])}")
+        # The header of release 0.6 has only the digest.
+        if export.has_output() and not export.is_started() and (earlier := plan_export(digest)).is_started():
+            export = earlier
+        return export.run_part(part, worker_count)
 
 
 def _protect_source(checkpoint: Checkpoint) -> contextlib.AbstractContextManager[Checkpoint]:

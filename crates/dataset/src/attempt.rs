@@ -13,7 +13,7 @@ use epochstore_protocol::{RunMarker, SnapshotKind};
 
 pub use self::base::CheckpointBase;
 pub use self::import::RestoreGuard;
-pub(crate) use self::import::{ImportAttempt, ImportRequest};
+pub(crate) use self::import::{CopySource, ImportAttempt, ImportRequest, list_copies};
 pub(crate) use self::job_identity::JobIdentity;
 use self::job_identity::JobKind;
 pub use self::options::BeginOptions;

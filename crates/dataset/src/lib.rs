@@ -73,7 +73,9 @@ pub use read::{ExchangeOutput, GetExchange, PendingGet};
 pub use reader::{CheckpointReader, ReaderHandle};
 pub use run::{CheckpointInfo, CheckpointSelector, Run};
 pub use timeline::{Timeline, WriterTimeline};
-pub use transfer::{RestoredIds, TransferOptions, TransferOutcome, check_archive, verify_archive};
+pub use transfer::{
+    RestoredIds, TransferOptions, TransferOutcome, check_archive, compute_container_digest, verify_archive,
+};
 pub use variable_reader::VariableReader;
 pub use variable_writer::VariableWriter;
 pub use write::HandleGroup;

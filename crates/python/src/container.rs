@@ -62,6 +62,10 @@ impl NativeContainer {
         encode(&self.get_container().export_handle())
     }
 
+    fn compute_digest(&self) -> u64 {
+        epochstore_dataset::compute_container_digest(self.get_container())
+    }
+
     fn export_position(&self) -> Vec<u8> {
         self.0.export_position()
     }

@@ -35,6 +35,10 @@ impl NativeReader {
         self.0.compute_source_digest()
     }
 
+    fn compute_container_digest(&self) -> u64 {
+        self.0.compute_container_digest()
+    }
+
     fn retain_for_transfer(&self, py: Python<'_>, transfer_id: &[u8]) -> PyResult<()> {
         block_on(py, async || self.0.retain_for_transfer(transfer_id).await)
     }

@@ -49,6 +49,16 @@ pub(crate) struct ImportRequest {
     pub(crate) may_take_over: bool,
     pub(crate) has_parts: bool,
     pub(crate) guard: Option<RestoreGuard>,
+    /// Present in a copy.
+    pub(crate) source: Option<CopySource>,
+}
+
+/// The checkpoint that a copy reads. The step is that of the copy's attempt.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CopySource {
+    /// Identifies its pool and container.
+    pub(crate) container_digest: u64,
+    pub(crate) id: u64,
 }
 
 /// A value of [`Container::open_restore_object`]. The restore of a backup replaces it after its last import, and no import
@@ -80,6 +90,20 @@ struct ImportRecord {
     restored_version: Option<CatalogVersion>,
     /// Whether the steps after the promotion have run.
     is_finished: bool,
+    /// Follows the other fields if it exists, because release 0.6 stored only those.
+    #[serde(skip)]
+    source: Option<CopySource>,
+}
+
+impl ImportRecord {
+    fn encode_value(self) -> Vec<u8> {
+        self.source.map_or_else(|| encode_record(&self), |source| encode_record(&(self, source)))
+    }
+
+    fn decode_value(bytes: &[u8]) -> Result<Self> {
+        let with_source = decode_record(bytes).map(|(record, source)| Self { source: Some(source), ..record });
+        with_source.or_else(|_| decode_record(bytes))
+    }
 }
 
 pub(crate) struct ImportAttempt {
@@ -95,7 +119,9 @@ fn format_completion_dkey(file: u32) -> String {
 
 async fn load_import_record(object: &Object, archive: ArchiveId) -> Result<Option<Versioned<ImportRecord>>> {
     let stored = object.get(IMPORTS_DKEY, &archive.0, &ReadPosition::Latest).await?.value;
-    stored.map(|Versioned { epoch, value }| Ok(Versioned { epoch, value: decode_record(&value)? })).transpose()
+    stored
+        .map(|Versioned { epoch, value }| Ok(Versioned { epoch, value: ImportRecord::decode_value(&value)? }))
+        .transpose()
 }
 
 impl ImportAttempt {
@@ -190,7 +216,8 @@ impl ImportAttempt {
         let (object, akey, mut batch) = (open_run_object(&container), attempt.format_key(), container.begin_batch());
         let restored_version = container.get_pool().get_session().get_restored_version();
         let record = encode_record(&AttemptRecord { attempt, status: AttemptStatus::Open });
-        let import_record = encode_record(&ImportRecord { attempt, restored_version, is_finished: false });
+        let import_record =
+            ImportRecord { attempt, restored_version, is_finished: false, source: self.request.source }.encode_value();
         let begin_time = encode_record(&self.request.begin_time);
         batch.require_value(&object, ATTEMPTS_DKEY.as_bytes(), akey.as_bytes(), None)?;
         batch.put_value(&object, ATTEMPTS_DKEY.as_bytes(), akey.as_bytes(), record)?;
@@ -362,7 +389,7 @@ impl ImportAttempt {
         if self.request.guard.is_none() {
             self.run.apply_verified_retention(Epoch(attempt.serial), &[]).await?;
         }
-        let finished = encode_record(&ImportRecord { is_finished: true, ..record.value });
+        let finished = ImportRecord { is_finished: true, ..record.value }.encode_value();
         match object.put_if(IMPORTS_DKEY, akey, Some(record.epoch), finished).await {
             Ok(_) | Err(Error::ConditionFailed(_) | Error::NoSpace(_)) => Ok(()),
             Err(error) => Err(error),
@@ -375,6 +402,23 @@ async fn find_imported_checkpoint(run: &Run, archive: ArchiveId) -> Result<Optio
         return Ok(None);
     };
     Ok(run.load_checkpoints().await?.contains_key(&record.value.attempt).then_some(record.value.attempt))
+}
+
+/// Lists the complete checkpoints of `run` that are copies from the container with `container_digest`, each with the id
+/// of its source.
+pub(crate) async fn list_copies(run: &Run, container_digest: u64) -> Result<Vec<(AttemptId, u64)>> {
+    let (object, position) = (open_run_object(run.get_container()), &ReadPosition::Latest);
+    let range = KeyRange { limit: usize::MAX, ..KeyRange::default() };
+    let akeys = object.list_akeys(IMPORTS_DKEY, &range, position).await?.keys;
+    let keys = Vec::from_iter(akeys.iter().map(|akey| (IMPORTS_DKEY, akey)));
+    let (values, mut copies) = (object.get_many(&keys, position).await?.value, Vec::new());
+    let checkpoints = run.load_checkpoints().await?;
+    for stored in values.into_iter().flatten() {
+        let ImportRecord { attempt, source, .. } = ImportRecord::decode_value(&stored.value)?;
+        let source = source.filter(|source| source.container_digest == container_digest);
+        copies.extend(source.filter(|_| checkpoints.contains_key(&attempt)).map(|source| (attempt, source.id)));
+    }
+    Ok(copies)
 }
 
 /// Fails unless `request` may fence the job of `last_begin`.

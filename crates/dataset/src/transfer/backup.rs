@@ -89,9 +89,15 @@ impl Run {
         assert_eq!(options.part, Part::WHOLE, "the next checkpoint needs this one's id");
         let (archive, description) = open_archive(directory).await?;
         let (header, description) = (archive.get_header(), Description { is_pinned, ..description });
-        let import =
-            Import::begin(self.get_container(), (header.id, header.file_count), &description, options, Some(guard))
-                .await?;
+        let import = Import::begin(
+            self.get_container(),
+            (header.id, header.file_count),
+            &description,
+            options,
+            Some(guard),
+            None,
+        )
+        .await?;
         let outcome = Import { restored_ids: Some(ids.clone()), ..import }.read_archive(&archive).await?;
         ids.0.insert(description.source_id, outcome.id);
         Ok(())

@@ -7,6 +7,7 @@
 //! | `manifest` | the source's streams and manifest, with a placement that suits any pool |
 //! | `arrays` | the written boxes of arrays |
 //! | `destination` | stores records in an import's attempt |
+//! | `repetition` | finds the result of a complete transfer without its source |
 //! | `backup` | the checkpoints in the backup of a whole container |
 //!
 //! An export writes the source's records to files, an import gives those to the destination, and a copy skips the files.
@@ -16,6 +17,7 @@ mod backup;
 mod contents;
 mod destination;
 mod manifest;
+mod repetition;
 mod source;
 
 use std::path::Path;
@@ -29,8 +31,9 @@ pub use self::backup::{RestoredIds, check_archive};
 use self::contents::{ARCHIVE_KIND, Description, RecordKey};
 use self::destination::Destination;
 use self::manifest::verify_manifest_copies;
+pub use self::repetition::compute_container_digest;
 use self::source::Source;
-use crate::attempt::{ImportAttempt, ImportRequest, RestoreGuard};
+use crate::attempt::{CopySource, ImportAttempt, ImportRequest, RestoreGuard};
 use crate::names::AttemptId;
 use crate::{CheckpointReader, CheckpointSelector, Run};
 
@@ -52,7 +55,7 @@ pub struct TransferOutcome {
     pub step: i64,
     /// The id of the checkpoint: in the destination of an import or a copy, and otherwise in the source.
     pub id: u64,
-    /// The count of data files, which are also the units of work of a copy.
+    /// The count of data files, which are also the units of work of a copy. It is 0 for a complete copy without its source.
     pub file_count: u32,
     /// The count of those that other parts have yet to transfer. With 0, the transfer is complete.
     pub missing_file_count: u32,
@@ -100,7 +103,7 @@ impl Run {
         directory: &Path,
         options: &TransferOptions,
     ) -> Result<TransferOutcome> {
-        self.use_source(selector, options.part, async |source, checkpoint| {
+        let export = self.use_source(selector, options.part, async |source, checkpoint| {
             // The key of the parts' lease needs the header, so another lease keeps the source until a disk has room for that.
             let early_transfer_id = encode(&source.id);
             let result = Archive::create(directory, source.build_header()).await.map_err(Error::from);
@@ -116,8 +119,13 @@ impl Run {
                 tracing::warn!(%error, "cannot delete the snapshot of an export to a full disk");
             }
             Ok(outcome)
-        })
-        .await
+        });
+        match export.await {
+            Err(error @ Error::NotFound(_)) => {
+                Box::pin(self.find_complete_export(selector, directory)).await?.ok_or(error)
+            }
+            result => result,
+        }
     }
 
     /// Stores one part of the archive in `directory` in this run. The part that finds all others finished commits.
@@ -129,7 +137,8 @@ impl Run {
         // A takeover must not precede a refusal that needs no reading.
         archive.check_files(options.part.select_files(header.file_count).collect()).await?;
         let import =
-            Import::begin(self.get_container(), (header.id, header.file_count), &description, options, None).await?;
+            Import::begin(self.get_container(), (header.id, header.file_count), &description, options, None, None)
+                .await?;
         import.read_archive(&archive).await
     }
 
@@ -140,16 +149,29 @@ impl Run {
         destination: &Run,
         options: &TransferOptions,
     ) -> Result<TransferOutcome> {
-        self.use_source(selector, options.part, async |source, _| {
-            let (plan, container) = (&source.plan, destination.get_container());
+        let container = destination.get_container();
+        let [container_digest, destination_digest] = [self.get_container(), container].map(compute_container_digest);
+        let selector = match container_digest == destination_digest {
+            true => Box::pin(self.resolve_own_copy(selector)).await?,
+            false => selector,
+        };
+        let transfer = self.use_source(selector, options.part, async |source, _| {
+            let (plan, description) = (&source.plan, &source.description);
+            let copy_source = Some(CopySource { container_digest, id: description.source_id });
             let import =
-                Import::begin(container, (source.id, plan.get_file_count()), &source.description, options, None)
+                Import::begin(container, (source.id, plan.get_file_count()), description, options, None, copy_source)
                     .await?;
             let copy =
                 import.run_part(|file| plan.count_file_bytes(file), |file, pipeline| plan.load_file(file, pipeline));
-            source.retain_until_complete(import.attempt.get_id().serial, copy).await
-        })
-        .await
+            // All attempts in one destination share the lease, so the one that completes also releases that of an ended one.
+            source.retain_until_complete(destination_digest, copy).await
+        });
+        match transfer.await {
+            Err(error @ Error::NotFound(_)) => {
+                Box::pin(self.find_complete_copy(selector, destination)).await?.ok_or(error)
+            }
+            result => result,
+        }
     }
 
     /// Reads one part of a checkpoint's stored bytes, and checks them against their writers' checksums.
@@ -236,11 +258,12 @@ impl<'a> Import<'a> {
         description: &'a Description,
         options: &'a TransferOptions,
         guard: Option<RestoreGuard>,
+        source: Option<CopySource>,
     ) -> Result<Self> {
         let &Description { step, begin_time, is_pinned, .. } = description;
         let (may_take_over, has_parts) = (options.may_take_over, options.part != Part::WHOLE);
         let request =
-            ImportRequest { archive, file_count, step, begin_time, is_pinned, may_take_over, has_parts, guard };
+            ImportRequest { archive, file_count, step, begin_time, is_pinned, may_take_over, has_parts, guard, source };
         let attempt = Box::pin(ImportAttempt::join(container, request)).await?;
         Ok(Self { attempt, file_count, description, options, restored_ids: None })
     }

@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use super::arrays::plan_array;
 use super::contents::{ARCHIVE_KIND, ArrayName, AttemptValues, Description, RecordKey};
 use super::manifest::plan_streams;
+use super::repetition::{compute_container_digest, format_container_label};
 use super::{TransferOptions, TransferOutcome};
 use crate::attempt_record::{INTACT_AKEY, load_begin_time};
 use crate::format::{MANIFEST_AKEY, ManifestHead, compute_digest, open_attempt_object};
@@ -37,6 +38,12 @@ impl CheckpointReader {
     #[doc(hidden)]
     pub fn compute_source_digest(&self) -> Vec<u8> {
         compute_digest(&self.encode_identity()).to_vec()
+    }
+
+    /// Returns the result of [`compute_container_digest`] for the checkpoint's container.
+    #[doc(hidden)]
+    pub fn compute_container_digest(&self) -> u64 {
+        compute_container_digest(&self.container)
     }
 
     /// Keeps the checkpoint from retention for 7 days, under one lease for all callers with `transfer_id`.
@@ -114,11 +121,12 @@ impl Source {
 
     pub(super) fn build_header(&self) -> ArchiveHeader {
         let (Description { step, source_id, .. }, run) = (&self.description, self.checkpoint.container.get_name());
+        let container_label = format_container_label(&self.checkpoint.container);
         ArchiveHeader {
             id: self.id,
             file_count: self.plan.get_file_count(),
             kind: ARCHIVE_KIND.to_owned(),
-            title: format!("the checkpoint with step={step} and id={source_id} of run {run}"),
+            title: format!("the checkpoint with step={step} and id={source_id} {container_label} of run {run}"),
             description: self.description.encode(),
         }
     }
