@@ -20,6 +20,7 @@ mod stored_indexes;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use epochstore_pool::PoolNodeOptions;
 use epochstore_protocol::{DeviceState, DeviceStatus, Error, RecoveredReplica, Result, SlowEvidence, StorageStatus};
@@ -83,6 +84,8 @@ pub(crate) struct Devices {
     pub(crate) selector: Arc<TargetSelector>,
     /// Set while the devices that have not failed lack the space for the server's share.
     pub(crate) space_shortage: Arc<Mutex<Option<SlowEvidence>>>,
+    /// Whether repairs may use the space that remains on a nearly full server.
+    may_repairs_fill: Arc<AtomicBool>,
 }
 
 /// The result of [`Devices::open`].
@@ -144,6 +147,7 @@ impl Devices {
             draining,
             failed,
             space_shortage: Arc::default(),
+            may_repairs_fill: Arc::default(),
         };
         let ownership = Ownership::verify_devices(&devices, &replicas, config, key, &create_node_options)?;
         let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;

@@ -92,7 +92,10 @@ impl DataPlane {
         responder: Responder,
     ) {
         let admission = check_generation_limit("a fragment", copy.generation, self.view.node.get_clock().get_time());
-        if let Err(error) = admission {
+        // A rewrite frees space, and has a new stripe.
+        let is_repair = !is_client && copy.generation != copy.fragment.stripe.generation;
+        if let Err(error) = admission.and_then(|()| if is_repair { self.devices.check_repair_space() } else { Ok(()) })
+        {
             return responder.send(Err(error));
         }
         self.maintenance.handle_store(scope, copy);

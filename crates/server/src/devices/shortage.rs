@@ -2,15 +2,16 @@
 //! or got a larger share than it can hold from an extension or from the limit per fault domain.
 //!
 //! Such a server asks to be marked slow, so that writers and rebuild use the others. Fullness alone is no reason: servers
-//! of equal size fill up together.
+//! of equal size fill up together. A rebuild can use the last space sooner than that is decided, so it has to wait.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_pool::PoolNode;
-use epochstore_protocol::{MapVersion, Request, Response, ServerId, SlowCause, SlowEvidence};
+use epochstore_protocol::{Error, MapVersion, Request, Response, Result, ServerId, SlowCause, SlowEvidence};
 use epochstore_storage::Access;
 use epochstore_transport::{Connector, Credential, Payload};
 use futures::future::join_all;
@@ -29,27 +30,50 @@ const SIZE_MARGIN_DIVISOR: u64 = 4;
 const PEER_COUNT: usize = 5;
 const PEER_QUERY_INTERVAL: Duration = Duration::from_secs(3);
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// If the pool has not avoided a server after this long a shortage, redundancy takes precedence over new writes.
+const AVOIDANCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Devices {
+    /// Refuses a repaired or moved fragment while this server is nearly full and may be about to be avoided.
+    pub(crate) fn check_repair_space(&self) -> Result<()> {
+        if self.may_repairs_fill.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let (available_bytes, used_bytes) = self.sum_space(self.has_lost_device());
+        if available_bytes >= used_bytes / USED_BYTES_DIVISORS[0] {
+            return Ok(());
+        }
+        Err(Error::NoSpace(format!(
+            "a nearly full server keeps available_bytes={available_bytes} for writes until it is decided whether the \
+             pool avoids it"
+        )))
+    }
+
+    fn has_lost_device(&self) -> bool {
+        let is_detached = |condition: &DeviceCondition| condition.health.get_access() == Access::Detached;
+        self.selector.watch_conditions().borrow()[..self.active.len()].iter().any(is_detached)
+            || !self.failed.is_empty()
+    }
+
+    /// Returns the available and the used bytes. A device that is only suspended does not make its server smaller.
+    fn sum_space(&self, has_lost_device: bool) -> (u64, u64) {
+        let devices = self.active.iter().filter(|device| device.target.is_open() || !has_lost_device);
+        let statuses = devices.map(|device| device.target.get_status());
+        statuses.fold((0, 0), |sums, status| (sums.0 + status.available_bytes, sums.1 + status.used_bytes))
+    }
+
     /// Keeps `space_shortage` current.
     pub(crate) async fn monitor_space(&self, node: &PoolNode, credential: &Credential) -> Infallible {
         // The caller ends the process after a failed registration.
         let Ok(instance) = node.wait_for_registration().await else { return std::future::pending().await };
         let connector = Connector::new(credential.clone());
         let mut conditions = self.selector.watch_conditions();
-        let is_detached = |condition: &DeviceCondition| condition.health.get_access() == Access::Detached;
         let (mut peers, mut query_time) = (PeerSample::default(), Instant::now());
-        let mut share = ShareCheck::default();
+        let (mut share, mut shortage_time) = (ShareCheck::default(), None);
         loop {
-            let has_lost_device =
-                conditions.borrow_and_update()[..self.active.len()].iter().any(is_detached) || !self.failed.is_empty();
-            let (mut available_bytes, mut used_bytes) = (0, 0);
-            // A device that is only suspended does not make its server smaller.
-            for device in self.active.iter().filter(|device| device.target.is_open() || !has_lost_device) {
-                let status = device.target.get_status();
-                available_bytes += status.available_bytes;
-                used_bytes += status.used_bytes;
-            }
+            conditions.mark_unchanged();
+            let has_lost_device = self.has_lost_device();
+            let (available_bytes, used_bytes) = self.sum_space(has_lost_device);
             let had_shortage = self.space_shortage.lock().is_some();
             let required_bytes = used_bytes / USED_BYTES_DIVISORS[usize::from(had_shortage)];
             let is_nearly_full = available_bytes < required_bytes;
@@ -77,6 +101,9 @@ impl Devices {
             let evidence =
                 SlowEvidence { cause: SlowCause::AvailableSpace, value: available_bytes, peer_value: required_bytes };
             *self.space_shortage.lock() = (is_nearly_full && is_undersized).then_some(evidence);
+            shortage_time = (is_nearly_full && is_undersized).then(|| shortage_time.unwrap_or_else(Instant::now));
+            let may_fill = is_nearly_full && shortage_time.is_none_or(|time| time.elapsed() >= AVOIDANCE_TIMEOUT);
+            self.may_repairs_fill.store(may_fill, Ordering::Relaxed);
             _ = timeout(CHECK_INTERVALS[usize::from(is_undersized)], conditions.changed()).await;
         }
     }
