@@ -8,6 +8,7 @@
 //!
 //! Inline stripes are rewritten before all others and whatever the budget, because they take index memory. Large
 //! narrow stripes of one value are widened whatever the budget too, and one at a time, because only then can they be archived.
+//! So are narrow rewrites that are too full to be combined.
 //!
 //! At rest a 16+2 container therefore stores at most 1.125 * (1 + 1/32 + 1/20) = 1.22 bytes per live byte. Archived
 //! stripes earn budget but are in no tier: they have no dead bytes. If the width grows, they are widened last, while their
@@ -176,14 +177,15 @@ impl WasteTracker {
         }
         let is_one_value =
             matches!(&stripe.extents[..], [extent] if extent.is_value) && stripe.live_bytes == stripe.payload_bytes;
-        if is_one_value && has_large_fragments(stripe.get_shape()) && self.is_narrow(stripe.get_shape()) {
+        let can_widen_alone = has_large_fragments(stripe.get_shape()) && self.is_narrow(stripe.get_shape());
+        if is_one_value && can_widen_alone {
             return Some((&mut self.narrow_value_tier, 0));
         }
         // The width may have grown since the rewrite.
         let is_final = stripe.redundancy.data_count >= self.redundancy.data_count
             || is_full_rewrite(stripe.payload_bytes, stripe.extents.len(), self.redundancy.data_count);
         if is_intact_full_rewrite(stripe) && is_final {
-            return None;
+            return can_widen_alone.then_some((&mut self.narrow_value_tier, 0));
         }
         self.find_tier(stripe).map(|(index, excess_bytes)| (&mut self.tiers[index], excess_bytes))
     }
