@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochstore_client::{Bytes, Container, ReadPosition};
+use epochstore_placement::{FragmentState, Placement, SubstitutePolicy};
 use epochstore_protocol::{
     Epoch, FragmentId, FragmentRequest, GroupId, GroupReply, GroupRequest, ObjectId, Query, QueryResult, ReadEpoch,
     ServerId, StripeId, StripeLocation, StripeScope, ValueKey,
@@ -26,7 +27,8 @@ pub struct AuditSummary {
 }
 
 /// Checks every stripe that is visible in the latest state or in a snapshot of the container's arrays and of
-/// `value_objects`: each data and parity fragment must be intact, on a distinct computed member of its group.
+/// `value_objects`: each data and parity fragment must be intact, on a distinct computed member of its group. Substitutes
+/// may have only fragments within the limit per fault domain, and none may have half of a regular member's share.
 ///
 /// The pool must be settled, and nobody may write to the container meanwhile.
 pub async fn audit_container(container: &Container, value_objects: &[ObjectId]) -> Result<AuditSummary> {
@@ -49,6 +51,7 @@ pub async fn audit_container(container: &Container, value_objects: &[ObjectId]) 
                 audit.collect_value_stripes(*epoch, object).await?;
             }
         }
+        audit.verify_substitutes(&placement).with_context(|| format!("group {group}"))?;
         audit.verify_stripes(&placement.get_layout(group).members).await.with_context(|| format!("group {group}"))
     };
     let groups = (0..placement.get_map().parameters.group_count).map(GroupId);
@@ -105,6 +108,21 @@ impl GroupAudit<'_> {
             self.stripes.extend(stripes.iter().map(|stripe| (stripe.id, stripe.clone())));
         }
         Ok(result)
+    }
+
+    fn verify_substitutes(&self, placement: &Placement) -> Result<()> {
+        let holder_lists = self.stripes.values().map(|stripe| (&stripe.holders[..], 1));
+        let is_overloaded = placement.has_overloaded_substitute(self.scope.group, holder_lists, |_| false);
+        let policy = if is_overloaded { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep };
+        let layout = placement.get_layout(self.scope.group);
+        for stripe in self.stripes.values() {
+            ensure!(
+                !layout.has_misplaced_fragment(policy, &stripe.holders, |_| FragmentState::Stored),
+                "{stripe:?} is misplaced under policy={policy:?} and regular_members={:?}",
+                layout.get_regular_members()
+            );
+        }
+        Ok(())
     }
 
     async fn verify_stripes(&self, members: &[ServerId]) -> Result<AuditSummary> {

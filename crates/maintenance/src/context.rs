@@ -42,6 +42,19 @@ use crate::{FragmentStore, GroupHosts, MaintenanceOptions, rebuild, repair, rewr
 pub(crate) const PAGE_STRIPE_COUNT_MAX: usize = 1024;
 const RECONFIGURATION_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How far a scan has got. It visits the containers in descending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ScanPosition {
+    pub container: ContainerId,
+    /// `None` at the end of `container`.
+    pub cursor: Option<StripeCursor>,
+}
+
+impl ScanPosition {
+    /// No container has the highest id.
+    pub const START: Self = Self { container: ContainerId(u32::MAX), cursor: None };
+}
+
 pub(crate) struct Context {
     pub instance: ServerInstance,
     pub hosts: Arc<dyn GroupHosts>,
@@ -176,6 +189,16 @@ impl Context {
         group: GroupId,
         is_selected: impl Fn(&HolderList) -> bool + Copy + Send + 'a,
     ) -> impl Stream<Item = Result<(StripeScope, Vec<StripeLocation>)>> + Send + 'a {
+        self.resume_scan(group, ScanPosition::START, is_selected).map_ok(|(scope, stripes, _)| (scope, stripes))
+    }
+
+    /// Like [`Self::scan_stripes`], from `start` on. Each page has the position that follows it.
+    pub fn resume_scan<'a>(
+        &'a self,
+        group: GroupId,
+        start: ScanPosition,
+        is_selected: impl Fn(&HolderList) -> bool + Copy + Send + 'a,
+    ) -> impl Stream<Item = Result<(StripeScope, Vec<StripeLocation>, ScanPosition)>> + Send + 'a {
         let read_page = move |(mut containers, cursor): (Vec<ContainerId>, StripeCursor)| async move {
             let Some(&container) = containers.last() else { return Ok(None) };
             tokio::task::yield_now().await;
@@ -187,11 +210,16 @@ impl Context {
             if page.cursor.is_none() {
                 containers.pop();
             }
-            let stripes = (StripeScope { container, group }, page.stripes);
+            let position = ScanPosition { container, cursor: page.cursor };
+            let stripes = (StripeScope { container, group }, page.stripes, position);
             Ok(Some((stripes, (containers, page.cursor.unwrap_or_default()))))
         };
         stream::once(self.read_led_group(group, |view| view.index.list_containers()))
-            .map_ok(move |containers| stream::try_unfold((containers, StripeCursor::default()), read_page))
+            .map_ok(move |mut containers| {
+                containers.retain(|&id| id < start.container || id == start.container && start.cursor.is_some());
+                let cursor = start.cursor.filter(|_| containers.last() == Some(&start.container));
+                stream::try_unfold((containers, cursor.unwrap_or_default()), read_page)
+            })
             .try_flatten()
     }
 

@@ -11,7 +11,7 @@ use epochstore_protocol::{ContainerId, Error, FragmentId, Incarnation, PoolMap, 
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::context::PAGE_STRIPE_COUNT_MAX;
+use crate::context::{PAGE_STRIPE_COUNT_MAX, ScanPosition};
 use crate::plan::is_reachable;
 
 /// Upper bound of a group's unchecked reports. Further ones are dropped; the next read or scrub repeats them.
@@ -38,6 +38,8 @@ pub(crate) enum Obstacle {
 #[derive(Default)]
 pub(crate) struct DamageTable {
     verified: BTreeMap<ServerId, Incarnation>,
+    /// How far the unfinished comparisons have got.
+    scan_positions: BTreeMap<ServerId, (Incarnation, ScanPosition)>,
     /// The holders whose repeated comparison has begun and not finished.
     recompared_holders: BTreeSet<ServerId>,
     /// The holders that have lost or regained a device since their last comparison began.
@@ -73,13 +75,34 @@ impl DamageTable {
         self.changed_holders.insert(server);
     }
 
+    /// Returns where the comparison of `holder` continues. It begins again if the holder's inventory may have changed.
+    pub fn resume_verification(&mut self, holder: ServerInstance) -> ScanPosition {
+        match self.scan_positions.get(&holder.server) {
+            Some(&(incarnation, position))
+                if incarnation == holder.incarnation && !self.changed_holders.contains(&holder.server) =>
+            {
+                position
+            }
+            _ => {
+                self.begin_verification(holder.server);
+                ScanPosition::START
+            }
+        }
+    }
+
+    /// Records that `holder` has been compared with the stripes before `position`.
+    pub fn advance_verification(&mut self, holder: ServerInstance, position: ScanPosition) {
+        self.scan_positions.insert(holder.server, (holder.incarnation, position));
+    }
+
     /// Forgets what was known about `server`, whose new instance may have another disk. It reports its known damage again.
-    pub fn begin_verification(&mut self, server: ServerId) {
+    fn begin_verification(&mut self, server: ServerId) {
         let was_damaged = self.possibly_damaged_holders.remove(&server);
         if was_damaged || self.is_outdated(server) {
             self.recompared_holders.insert(server);
         }
         self.verified.remove(&server);
+        self.scan_positions.remove(&server);
         self.changed_holders.remove(&server);
         self.damaged_holders.retain(|_, holders| {
             holders.retain(|holder| *holder != server);
@@ -89,6 +112,7 @@ impl DamageTable {
 
     pub fn finish_verification(&mut self, holder: ServerInstance) {
         self.verified.insert(holder.server, holder.incarnation);
+        self.scan_positions.remove(&holder.server);
         self.recompared_holders.remove(&holder.server);
     }
 
@@ -222,6 +246,24 @@ mod tests {
             }
             table.finish_verification(holder);
             assert!(table.is_verified(holder));
+        }
+    }
+
+    #[test]
+    fn a_comparison_resumes_unless_its_holder_has_changed() {
+        let (mut table, server) = (DamageTable::default(), ServerId(4));
+        let build_instance = |incarnation| ServerInstance { server, incarnation: Incarnation(incarnation) };
+        let stripe = (ContainerId(1), StripeId { generation: Generation(1), client: 2, sequence: 3 });
+        let position = ScanPosition { container: ContainerId(1), cursor: None };
+        for (incarnation, has_lost_device, is_resumed) in [(1, false, true), (2, false, false), (1, true, false)] {
+            table.advance_verification(build_instance(1), position);
+            table.record_damage(stripe, server);
+            if has_lost_device {
+                table.invalidate_verification(server);
+            }
+            let expected = if is_resumed { position } else { ScanPosition::START };
+            assert_eq!(table.resume_verification(build_instance(incarnation)), expected);
+            assert_eq!(table.get_damaged_holders(stripe).contains(&server), is_resumed);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochstore_group::LeaderView;
-use epochstore_placement::{Placement, SubstitutePolicy};
+use epochstore_placement::{GroupLayout, Placement, SubstitutePolicy};
 use epochstore_protocol::{ContainerId, FragmentId, GroupId, ServerId, ServerInstance};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -20,8 +20,8 @@ pub(crate) struct LedGroup {
     pub new_damage: Notify,
     /// Makes rebuild start over, because a holder has lost or regained a device.
     pub inventory_changed: Notify,
-    /// The last policy, and the regular members under which it was chosen. `None` in a new term as leader.
-    pub policy: Mutex<Option<(SubstitutePolicy, Vec<ServerId>)>>,
+    /// The last policy, and the layout under which it was chosen. `None` in a new term as leader.
+    pub policy: Mutex<Option<(SubstitutePolicy, GroupLayout)>>,
     /// One channel per task, because a channel wakes its receivers in a random order.
     changes: Mutex<Vec<watch::Sender<()>>>,
 }
@@ -48,17 +48,18 @@ impl LedGroup {
         receiver
     }
 
-    /// Returns the policy for the stripes of `view`. An overloaded substitute gives up all its fragments, not only the
-    /// excess, because it has usually lost its slot to a server that needs them.
+    /// Returns the policy for the stripes of `view`. The substitutes give up all their fragments once a member can take
+    /// back its share, or one of them is overloaded. A new leader does not know whether the former has happened.
     pub fn update_policy(&self, placement: &Placement, view: LeaderView<'_>) -> SubstitutePolicy {
         let iter_lists = || view.index.iter_holder_lists().map(|(_, list)| (&list.holders[..], list.stripe_count));
-        let mut last = self.policy.lock();
-        let may_have_had_slot = |server| last.as_ref().is_none_or(|(_, members)| members.contains(&server));
-        let is_vacating = (matches!(*last, Some((SubstitutePolicy::Vacate, _)))
-            || placement.has_overloaded_substitute(self.id, iter_lists(), may_have_had_slot))
+        let (mut last, layout) = (self.policy.lock(), placement.get_layout(self.id));
+        let is_due = last.as_ref().is_none_or(|(policy, earlier_layout)| {
+            *policy == SubstitutePolicy::Vacate || layout.has_reassigned_slot(earlier_layout)
+        });
+        let is_vacating = (is_due || placement.has_overloaded_substitute(self.id, iter_lists(), |_| false))
             && iter_lists().any(|(holders, _)| is_misplaced(placement, self.id, SubstitutePolicy::Vacate, holders));
         let policy = if is_vacating { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep };
-        *last = Some((policy, placement.get_layout(self.id).get_regular_members().to_vec()));
+        *last = Some((policy, layout.clone()));
         policy
     }
 

@@ -3,7 +3,7 @@
 //! Two loops run side by side, so that a long pass of one never delays the stripes without redundancy of the other. One
 //! verifies restarted holders and repairs damaged stripes. The other relocates the fragments that are misplaced. Progress
 //! is the group's log, so a change of the group's servers simply cancels both and starts them again. If both work on one
-//! stripe, the log refuses the later relocation.
+//! stripe, the log refuses the later relocation. Slow holders are verified beside both.
 //!
 //! Relocation takes the stripes without redundancy first, then those that lack a fragment or a tolerance or are being
 //! drained, and last those that only unbalance the pool. These wait while their leader or destination is under load.
@@ -87,6 +87,7 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
                     () = group.inventory_changed.notified() => {}
                     () = rebuild.wait_for_new_holder(&mut changes) => {}
                     () = rebuild.repair_damage(&damage_checked) => {}
+                    () = rebuild.verify_slow_holders() => {}
                     () = rebuild.relocate_fragments(&mut grace_deadline, &damage_checked, &mut index_changes) => {}
                 }
             }
@@ -126,7 +127,7 @@ impl<'a> Rebuild<'a> {
         while self.context.read_group(self.group.id, |_| ()).is_ok() {
             // Every step runs even if an earlier one fails.
             let outcome = self
-                .serve_reports_during(verify_holders(self.context, self.group, self.servers))
+                .serve_reports_during(verify_holders(self.context, self.group, self.servers, false))
                 .await
                 .and(check_reports(self.context, self.group, self.servers).await)
                 .and(self.repair_stripes(WorkClass::Critical, self.scan_damaged_stripes()).await)
@@ -139,6 +140,18 @@ impl<'a> Rebuild<'a> {
             self.group.damage.lock().repair_obstacle = outcome.as_ref().err().cloned().map(Obstacle::Failure);
             if self.back_off_after_failure(outcome, &mut backoff).await.is_ok() {
                 self.group.new_damage.notified().await;
+            }
+        }
+    }
+
+    /// Runs beside the repairs, which a holder that is seconds late must not delay. Returns only when this server has
+    /// stopped serving the group.
+    async fn verify_slow_holders(self) {
+        let mut backoff = Backoff::default();
+        while self.context.read_group(self.group.id, |_| ()).is_ok() {
+            let outcome = verify_holders(self.context, self.group, self.servers, true).await;
+            if self.back_off_after_failure(outcome, &mut backoff).await.is_ok() {
+                return future::pending().await;
             }
         }
     }

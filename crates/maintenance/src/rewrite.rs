@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_group::{MaintenanceCommand, StripeSwap};
 use epochstore_index::RewritePlan;
-use epochstore_protocol::{Error, GroupId, Redundancy, Result, Span, StripeId, StripeScope, StripeSlice};
+use epochstore_protocol::{
+    ContainerId, Error, GroupId, Redundancy, Result, RetentionPressure, Span, StripeId, StripeScope, StripeSlice,
+};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -31,12 +33,11 @@ pub(crate) async fn run_aggregation(context: Arc<Context>, group: Arc<LedGroup>)
     let mut backoff = Backoff::default();
     let mut detector = BurstDetector::new(Instant::now());
     loop {
-        while is_postponed(&context, group.id, &mut detector) {
-            sleep(SAMPLE_INTERVAL).await;
-        }
+        let is_postponed = is_postponed(&context, &group, &mut detector);
         changes.mark_unchanged();
-        match aggregate_containers(&context, group.id).await {
+        match aggregate_containers(&context, group.id, is_postponed).await {
             Ok(true) => backoff = Backoff::default(),
+            Ok(false) if is_postponed => sleep(SAMPLE_INTERVAL).await,
             Ok(false) => {
                 if changes.changed().await.is_err() {
                     return;
@@ -50,19 +51,25 @@ pub(crate) async fn run_aggregation(context: Arc<Context>, group: Arc<LedGroup>)
     }
 }
 
-fn is_postponed(context: &Context, group: GroupId, detector: &mut BurstDetector) -> bool {
-    let Ok(write_count) = context.read_group(group, |view| view.index.get_write_count()) else { return false };
+fn is_postponed(context: &Context, group: &LedGroup, detector: &mut BurstDetector) -> bool {
+    let Ok(write_count) = context.read_group(group.id, |view| view.index.get_write_count()) else { return false };
     let memory = context.hosts.get_memory_budget();
     detector.detect_burst(Instant::now(), write_count, context.throttle.is_under_load())
         && !context.pressure.is_under_pressure()
         && memory.get_used_bytes() < memory.get_limit_bytes() / BURST_MEMORY_DIVISOR
 }
 
-/// Executes one plan per container, so that none starves another. Returns whether any made progress, and fails only if
-/// none did.
-async fn aggregate_containers(context: &Context, group: GroupId) -> Result<bool> {
+fn get_quota_pressure(context: &Context, container: ContainerId) -> RetentionPressure {
+    context.get_catalog().quotas.get(&container).map(|quota| quota.get_retention_pressure()).unwrap_or_default()
+}
+
+/// Executes one plan per container, so that none starves another. If aggregation `is_postponed`, those are only the
+/// containers whose quota is short. Returns whether any made progress, and fails only if none did.
+async fn aggregate_containers(context: &Context, group: GroupId, is_postponed: bool) -> Result<bool> {
+    let is_due = |&id: &ContainerId| !is_postponed || get_quota_pressure(context, id) > RetentionPressure::None;
     let containers = context.read_group(group, |view| {
-        Vec::from_iter(view.active_containers.iter().copied().filter(|&id| view.index.has_rewrite_work(id)))
+        let containers = view.active_containers.iter().copied().filter(is_due);
+        Vec::from_iter(containers.filter(|&id| view.index.has_rewrite_work(id)))
     });
     let (mut has_progressed, mut outcome) = (false, Ok(false));
     for container in containers.unwrap_or_default() {
@@ -81,7 +88,9 @@ async fn aggregate_container(context: &Context, scope: StripeScope) -> Result<bo
     let Some(record) = context.get_catalog().containers.get(&scope.container).cloned() else {
         return Err(Error::NotFound(format!("container {} is not in this server's catalog", scope.container)));
     };
-    let class = if context.pressure.is_under_pressure() { WorkClass::Reclamation } else { WorkClass::Aggregation };
+    let is_space_short = context.pressure.is_under_pressure()
+        || get_quota_pressure(context, scope.container) == RetentionPressure::Severe;
+    let class = if is_space_short { WorkClass::Reclamation } else { WorkClass::Aggregation };
     let payload_bytes = plan.get_payload_bytes();
     execute_plan(context, class, scope, plan, record.options.redundancy).await?;
     context.counters.add_rewritten_bytes(u64::from(payload_bytes));

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochstore_index::HolderList;
 use epochstore_protocol::{
-    ContainerId, Error, FragmentId, FragmentRequest, PoolRequest, Response, Result, ServerId, StripeLocation,
-    StripeScope,
+    ContainerId, Error, FragmentId, FragmentRequest, PoolRequest, Response, Result, ServerId, ServerInstance,
+    StripeLocation, StripeScope,
 };
 use epochstore_session::Session;
 use futures::future::join_all;
@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use smallvec::SmallVec;
 use tokio::time::{sleep, timeout};
 
-use crate::context::{Context, PAGE_STRIPE_COUNT_MAX, create_response_error};
+use crate::context::{Context, PAGE_STRIPE_COUNT_MAX, ScanPosition, create_response_error};
 use crate::damage_reports::inform_holder;
 use crate::led_group::{GroupServers, LedGroup};
 use crate::plan::{is_reachable, is_readable};
@@ -27,17 +27,39 @@ const LOADED_PAGE_DELAY: Duration = Duration::from_millis(10);
 const LOADED_HOLDER_COUNT_MIN: usize = 9;
 const CATALOG_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Compares every unverified holder with the index, in one scan. A holder that fails does not stop the others.
-pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers: &GroupServers) -> Result<()> {
+/// Compares the unverified holders that are slow, or else those that are not, with the index. A holder that fails does not
+/// stop the others. Holders at the same position share a scan, but a slow one would set its pace, and has its own.
+pub(crate) async fn verify_holders(
+    context: &Context,
+    group: &LedGroup,
+    servers: &GroupServers,
+    are_slow: bool,
+) -> Result<()> {
+    let mut scans = Vec::<(ScanPosition, Vec<ServerInstance>)>::new();
     let unverified = servers.list_unverified(&group.damage.lock());
-    if unverified.is_empty() {
-        return Ok(());
+    for holder in unverified.into_iter().filter(|it| servers.placement.get_map().is_slow(it.server) == are_slow) {
+        let position = group.damage.lock().resume_verification(holder);
+        match scans.iter_mut().find(|(start, _)| !are_slow && *start == position) {
+            Some((_, holders)) => holders.push(holder),
+            None => scans.push((position, vec![holder])),
+        }
     }
-    unverified.iter().for_each(|holder| group.damage.lock().begin_verification(holder.server));
+    let scans = scans.iter().map(|(start, holders)| compare_holders(context, group, *start, holders));
+    join_all(scans).await.into_iter().collect()
+}
+
+async fn compare_holders(
+    context: &Context,
+    group: &LedGroup,
+    start: ScanPosition,
+    unverified: &[ServerInstance],
+) -> Result<()> {
     let is_selected = |list: &HolderList| unverified.iter().any(|holder| list.holders.contains(&holder.server));
-    let mut pages = pin!(context.scan_stripes(group.id, is_selected));
-    let (mut remaining, mut outcome, mut compared_count) = (unverified.clone(), Ok(()), 0);
-    while let Some((scope, stripes)) = pages.try_next().await? {
+    let mut pages = pin!(context.resume_scan(group.id, start, is_selected));
+    let (mut remaining, mut outcome, mut compared_count) = (unverified.to_vec(), Ok(()), 0);
+    while !remaining.is_empty()
+        && let Some((scope, stripes, position)) = pages.try_next().await?
+    {
         compared_count += stripes.len();
         if compared_count >= PAGE_STRIPE_COUNT_MAX && context.throttle.is_client_load_heavy() {
             compared_count = 0;
@@ -47,7 +69,9 @@ pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers:
         let mut results = join_all(calls).await.into_iter();
         remaining.retain(|_| results.next().is_some_and(|result| result.map_err(|error| outcome = Err(error)).is_ok()));
         if !remaining.is_empty() {
-            group.damage.lock().compared_stripe_count += stripes.len() as u64;
+            let mut damage = group.damage.lock();
+            damage.compared_stripe_count += stripes.len() as u64;
+            remaining.iter().for_each(|&holder| damage.advance_verification(holder, position));
         }
     }
     remaining.into_iter().for_each(|holder| group.damage.lock().finish_verification(holder));

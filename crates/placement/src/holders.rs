@@ -28,7 +28,8 @@ pub enum SubstitutePolicy {
     #[default]
     Keep,
     /// They move to any regular member that has room and has never been avoided. That restores the balance of a group
-    /// with an [overloaded substitute](crate::Placement::has_overloaded_substitute).
+    /// with a [reassigned slot](GroupLayout::has_reassigned_slot) or an
+    /// [overloaded substitute](crate::Placement::has_overloaded_substitute).
     Vacate,
 }
 
@@ -115,6 +116,18 @@ impl GroupLayout {
             &get_state,
         );
         (0..holders.len()).any(|index| get_state(index) == FragmentState::Stored && plan[index] != Some(holders[index]))
+    }
+
+    /// Returns whether substitutes may have fragments that a regular member has to take over since `earlier`: a regular
+    /// member has become a substitute, or one that was avoided or stopped for maintenance has been reintegrated.
+    pub fn has_reassigned_slot(&self, earlier: &Self) -> bool {
+        let is_reintegrated = |member: &ServerId| earlier.is_substituted(*member) && !self.is_substituted(*member);
+        self.get_substitutes().iter().any(|server| earlier.get_regular_members().contains(server))
+            || self.get_regular_members().iter().any(is_reintegrated)
+    }
+
+    fn is_substituted(&self, server: ServerId) -> bool {
+        self.substitution.as_ref().is_some_and(|substitution| substitution.substituted_members.contains(&server))
     }
 
     /// Returns a regular member that has never been avoided, and has room beside `holders`.

@@ -29,11 +29,12 @@ pub struct GroupLayout {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Substitution {
     pub regular_member_count: usize,
-    /// The substitutes that get new fragments.
+    /// The substitutes that get new fragments. None is light.
     pub substitutes: Vec<ServerId>,
     /// The members that get no new fragments.
     pub avoided_members: Vec<ServerId>,
-    /// The members that are or have been avoided, so that no fragment returns to them from a substitute.
+    /// The servers in slots that are or have been avoided or stopped for maintenance, so that no fragment returns to
+    /// them from a substitute.
     pub substituted_members: Vec<ServerId>,
     /// The most regular members in one fault domain. No stripe gets more holders in one.
     pub domain_holder_count_max: usize,

@@ -180,7 +180,7 @@ impl PreferenceTable {
         let order = self.substitute_order.get_or_init(|| SubstituteOrder::new(&self.domains));
         let substitutes = choose_substitutes(map, &self.domains, row.members, order.iter_servers(group));
         add_substitutes(&mut layout, map, &self.domains, substitutes, self.iter_spares(group, &[]));
-        layout.light_members = list_light_members(&layout, map);
+        layout.light_members = list_light_members(&layout.members, layout.get_regular_members(), map);
         layout
     }
 

@@ -81,13 +81,12 @@ pub(crate) fn choose_substitutes(
     candidates.into_iter().take(SUBSTITUTE_COUNT_MAX).map(|(_, server)| server).collect()
 }
 
-/// Returns the members of `layout` to which a writer moves no fragment, because they would soon be full.
-pub(crate) fn list_light_members(layout: &GroupLayout, map: &PoolMap) -> Vec<ServerId> {
-    let (get_weight, regular_members) =
-        (|server| u64::from(map.get_weight(server).get_hundredths()), layout.get_regular_members());
+/// Returns the `members` that get no fragment in place of another member, because they would soon be full.
+pub(crate) fn list_light_members(members: &[ServerId], regular_members: &[ServerId], map: &PoolMap) -> Vec<ServerId> {
+    let get_weight = |server| u64::from(map.get_weight(server).get_hundredths());
     let total_weight: u64 = regular_members.iter().copied().map(get_weight).sum();
-    let members = layout.members.iter().copied();
-    members.filter(|&member| 2 * get_weight(member) * (regular_members.len() as u64) < total_weight).collect()
+    let is_light = |&member: &ServerId| 2 * get_weight(member) * (regular_members.len() as u64) < total_weight;
+    members.iter().copied().filter(is_light).collect()
 }
 
 /// Appends `substitutes` to the members. Removes the members that are stopped for maintenance, whose new fragments then
@@ -102,7 +101,9 @@ pub(crate) fn add_substitutes(
     let get_state = |server: ServerId| map.servers[server.0 as usize].state;
     let (members, is_up) = (&mut layout.members, |server: &ServerId| get_state(*server).is_up());
     substitutes.retain(|server| is_up(server) && !members.contains(server));
-    let has_substituted_member = members.iter().any(|member| !is_up(member) || get_state(*member).has_substitutes());
+    let is_substituted = |member: &ServerId| !is_up(member) || get_state(*member).has_substitutes();
+    let substituted_members = Vec::from_iter(members.iter().copied().filter(is_substituted));
+    let has_substituted_member = !substituted_members.is_empty();
     if substitutes.is_empty() && !has_substituted_member {
         return;
     }
@@ -119,12 +120,13 @@ pub(crate) fn add_substitutes(
     let unlisted = HolderList::from_iter(substitutes.iter().copied().filter(|it| !members[slot_count..].contains(it)));
     members.extend_from_slice(&unlisted);
     members.retain(is_up);
-    let regular_members = members[..regular_member_count].iter().copied();
+    let light_substitutes = list_light_members(&substitutes, &members[..regular_member_count], map);
+    substitutes.retain(|substitute| !light_substitutes.contains(substitute));
     layout.substitution = Some(Substitution {
         regular_member_count,
         substitutes: substitutes.to_vec(),
         avoided_members: members.iter().copied().filter(|&member| map.is_slow(member)).collect(),
-        substituted_members: regular_members.filter(|&member| get_state(member).has_substitutes()).collect(),
+        substituted_members,
         domain_holder_count_max,
         stripe_width_max: slot_count,
     });

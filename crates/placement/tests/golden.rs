@@ -63,6 +63,26 @@ fn compute_layout_checksums(states: &[ServerState]) -> [u32; 8] {
     })
 }
 
+/// A leader accepts receipts only from members, so it must agree with every writer on the substitutes.
+#[test]
+fn substitutes_and_their_choice_are_those_of_format_7() {
+    let pools = [(20, 20, 0), (36, 36, 9), (6, 27, 9), (100, 100, 4), (480, 512, 32)];
+    let checksums = pools.map(|(initial_count, server_count, domain_count)| {
+        let mut servers = Vec::new();
+        for state in [ServerState::Up, ServerState::Slow, ServerState::Recovered, ServerState::Down] {
+            let mut map = create_map(initial_count, server_count, domain_count);
+            map.servers[2].state = state;
+            for (sequence, layout) in (0..).zip(compute_layouts(&map)) {
+                let stripe = StripeId { generation: Generation(7), client: 8, sequence };
+                let holders = Vec::from_iter(layout.choose_holders(stripe, 18));
+                servers.push((layout.choose_alternative(stripe, &holders, 0, |_| false), holders, layout.members));
+            }
+        }
+        compute_crc32c(&encode(&servers))
+    });
+    assert_eq!(checksums, [0; 5]);
+}
+
 #[test]
 fn layouts_without_spares_are_those_of_format_4() {
     use ServerState::{Recovered, Returning, Slow, SlowBackup, Up};

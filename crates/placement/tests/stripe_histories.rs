@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use common::{compute_layouts, create_map};
 use epochstore_placement::SubstitutePolicy::{Keep, Vacate};
-use epochstore_placement::{FragmentState, Placement, create_first_table, list_reinstated_servers, plan_table_change};
+use epochstore_placement::{
+    FragmentState, GroupLayout, Placement, create_first_table, list_reinstated_servers, plan_table_change,
+};
 use epochstore_protocol::ServerState::{Down, Draining, Recovered, Slow, Up};
 use epochstore_protocol::{
     DomainLimits, Generation, GroupId, Incarnation, MaintenanceWindow, PoolMap, ServerEntry, ServerId, ServerState,
@@ -25,8 +27,10 @@ struct Stripe {
 struct Pool {
     map: PoolMap,
     stripes: Vec<Stripe>,
-    /// How many fragments of each new stripe its writer moves. With none, rebuild always vacates the substitutes.
+    /// How many fragments of each new stripe its writer moves.
     writer_move_count: u64,
+    /// The layouts at the last rebuild.
+    rebuilt_layouts: Vec<GroupLayout>,
 }
 
 fn get_fragment_state(map: &PoolMap, holder: ServerId) -> FragmentState {
@@ -47,7 +51,7 @@ impl Pool {
         let mut map = create_map(rack_count * rack_size, rack_count * rack_size, rack_count);
         map.parameters.group_count = map.servers.len() as u16;
         map.change_table(&create_first_table(&map)).unwrap();
-        Self { map, stripes: Vec::new(), writer_move_count: 0 }
+        Self { rebuilt_layouts: compute_layouts(&map), map, stripes: Vec::new(), writer_move_count: 0 }
     }
 
     fn list_servers(&self, is_listed: impl Fn(&ServerEntry) -> bool) -> Vec<ServerId> {
@@ -122,9 +126,10 @@ impl Pool {
     /// Returns the count of the stripes that have moved. Each needs one plan, and `status` agrees with that.
     fn rebuild_stripes(&mut self) -> usize {
         let (map, layouts, mut moved_count) = (&self.map, compute_layouts(&self.map), 0);
-        let policy = if self.writer_move_count == 0 { Vacate } else { Keep };
         for Stripe { group, id, holders } in &mut self.stripes {
             let layout = &layouts[usize::from(group.0)];
+            let policy =
+                if layout.has_reassigned_slot(&self.rebuilt_layouts[usize::from(group.0)]) { Vacate } else { Keep };
             let states = Vec::from_iter(holders.iter().map(|&holder| get_fragment_state(map, holder)));
             let plan = layout.plan_holders_under(policy, *id, holders, |index| states[index]);
             let is_moved = !plan.iter().copied().eq(holders.iter().copied().map(Some));
@@ -139,6 +144,7 @@ impl Pool {
             assert_eq!(BTreeSet::from_iter(&*holders).len(), holders.len());
             assert!(!layout.has_misplaced_fragment(policy, holders, |index| get_fragment_state(map, holders[index])));
         }
+        self.rebuilt_layouts = layouts;
         moved_count
     }
 
@@ -154,6 +160,14 @@ impl Pool {
         let entries = self.map.servers.iter().filter(|entry| entry.state.is_up());
         entries.for_each(|entry| *sizes.entry(&entry.fault_domain).or_default() += 1);
         sizes.values().map(|&size| size.min(2)).sum::<usize>() >= sizes.values().sum::<usize>().min(18)
+    }
+
+    fn assert_on_regular_members(&self) {
+        let layouts = compute_layouts(&self.map);
+        for Stripe { group, holders, .. } in &self.stripes {
+            let members = layouts[usize::from(group.0)].get_regular_members();
+            assert!(holders.iter().all(|holder| members.contains(holder)), "{holders:?} on {members:?}");
+        }
     }
 
     fn count_holders_per_rack(&self) -> usize {
@@ -245,12 +259,17 @@ fn data_follows_weights_and_extensions_after_a_window_on_every_rack() {
             }
         }
         pool.settle_and_write();
-        let layouts = compute_layouts(&pool.map);
-        for Stripe { group, holders, .. } in &pool.stripes {
-            let members = layouts[usize::from(group.0)].get_regular_members();
-            assert!(holders.iter().all(|holder| members.contains(holder)), "{holders:?} on {members:?}");
-        }
+        pool.assert_on_regular_members();
     }
+}
+
+#[test]
+fn a_reintegration_ends_the_substitutions_of_a_window() {
+    let (mut pool, servers) = (Pool::new(27, 1), [ServerId(7)]);
+    pool.run_window(&servers, true);
+    pool.set_state(&servers, Up);
+    assert_ne!(pool.rebuild_stripes(), 0);
+    pool.assert_on_regular_members();
 }
 
 #[test]

@@ -107,6 +107,47 @@ fn a_spare_and_a_light_substitute_are_overloaded() {
 }
 
 #[test]
+fn a_light_substitute_takes_no_fragment_of_a_slow_or_failed_holder() {
+    let mut map = create_map(19, 19, 0);
+    map.change_table(&create_first_table(&map)).unwrap();
+    let healthy = compute_layouts(&map).swap_remove(0);
+    let (light_server, slow_server) = (healthy.get_substitutes()[0], healthy.members[4]);
+    map.set_weight(&[light_server], "0.1".parse().unwrap()).unwrap();
+    map.servers[slow_server.0 as usize].state = ServerState::Slow;
+    let layout = compute_layouts(&map).swap_remove(0);
+    assert_eq!(layout.get_stripe_width_max(), 17);
+    for holders in write_stripes(&layout, |_| false) {
+        assert!(holders.len() == 17 && !holders.contains(&light_server), "{holders:?}");
+    }
+    let stripe = StripeId { generation: Generation(1), client: 2, sequence: 3 };
+    let get_state = |index| if index == 4 { FragmentState::Missing } else { FragmentState::Stored };
+    assert_eq!(layout.plan_holders(stripe, healthy.get_regular_members(), get_state)[4], None);
+}
+
+#[test]
+fn only_a_return_or_a_reintegration_reassigns_a_slot() {
+    use ServerState::{Down, Recovered, Returning, Slow, Up};
+    let compute_layout = |state| {
+        let mut map = create_map(24, 24, 0);
+        let member = compute_layouts(&map)[0].members[4];
+        map.servers[member.0 as usize].state = state;
+        compute_layouts(&map).swap_remove(0)
+    };
+    for (earlier, later, expected) in [
+        (Up, Slow, false),
+        (Slow, Recovered, false),
+        (Up, Down, false),
+        (Returning, Up, false),
+        (Down, Returning, true),
+        (Recovered, Up, true),
+        (Slow, Up, true),
+    ] {
+        let actual = compute_layout(later).has_reassigned_slot(&compute_layout(earlier));
+        assert_eq!(actual, expected, "from {earlier:?} to {later:?}");
+    }
+}
+
+#[test]
 fn a_small_rack_beside_a_large_one_gets_no_third_holder() {
     let mut map = create_map(48, 48, 12);
     map.servers[..12].iter_mut().for_each(|entry| entry.fault_domain = "large".into());
