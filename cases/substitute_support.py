@@ -3,11 +3,14 @@
 import contextlib
 import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from support import IS_CONTROL, MIB, assert_true, make_values
 
 CHUNK_BYTES = 16 * MIB
 PAUSE_SECONDS = 0.15
+WRITER_COUNT = 16
+PASS_COUNT_MAX = 20
 
 
 @contextlib.contextmanager
@@ -40,6 +43,16 @@ def iter_writes(chunk_count, round_count, write_bytes):
 def write_array(array, *shape):
     for offset, data in iter_writes(*shape):
         array.write(offset, data)
+
+
+def write_until_moved(array, shape, has_moved):
+    """Write the array until `has_moved()`. Only concurrent writes exhaust a paused server's window, and are then moved."""
+    for _ in range(PASS_COUNT_MAX):
+        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+            list(executor.map(lambda write: array.write(*write), iter_writes(*shape)))
+        if IS_CONTROL or has_moved():
+            return
+    assert_true(False, f"too few fragments have moved in {PASS_COUNT_MAX} passes")
 
 
 def verify_array(array, *shape):

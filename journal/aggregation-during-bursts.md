@@ -39,4 +39,4 @@ writes per second there, far below the rate of a burst.
 
 A burst therefore also begins when the leader has a heavy load or waiting clients. The leader itself is idle in the tail, so the burst lasts while the group's writes are at most 2 s apart.
 With 40,000 ranks a tail had longer gaps, so a load also counts after its end for twice its duration, up to 30 s. A fixed 30 s would delay `wait` after every small job.
-The same bounds apply. Its gain has not been measured on separate machines.
+The same bounds apply, and a shortage of [a quota or any holder](bugs/limits/postponed-rewrites-exhaust-space.md) ends the wait. Its gain has not been measured on separate machines.

@@ -35,7 +35,7 @@ the leader or a destination has a heavy load or waiting clients, or is in [the t
 |---|---|
 | none | Rejected. An extension would never end under continuous load. |
 | a time per group and pass | Rejected. Each step of the table's change would wait again. |
-| a time per server: the wait for a down server, but at least 60 s; none while the leader's space is short | Chosen. It starts again after a minute without such moves. |
+| a time per server: the wait for a down server, but at least 60 s; none while the space of the leader or a holder is short | Chosen. It starts again after a minute without such moves. |
 
 ## Rebuild in a job's tail
 

@@ -35,23 +35,24 @@ that condition no extension, weight or return would move anything.
 | A server that lost its slot is no substitute of that row | Rejected on paper. After an extension from 18 to 20 servers, most groups would have none, and it does not cover a return. |
 | Mark the substitutes in each holder list at the commit | Rejected. It changes the index's format and the replay of old logs. |
 | A state in the map while a server is being filled | Rejected. It costs two more maps per return. |
-| The leader compares each substitute's count of fragments with a member's share | Chosen. |
+| The leader compares each substitute's count of fragments with a member's share | Built first. Alone, it [missed a reintegration](bugs/pool/reintegration-moves-nothing.md) and a short outage. |
+| The leader also compares each layout with the last one | Chosen. |
 
 Writers spread their moves, whereas a server that has lost its slot holds a whole share. Above half of one, scaled down for a light server, the leader applies the
 [old rule](stripe-placement-rule.md) to the group until nothing moves under it. That also bounds the imbalance that writers can cause. With few stripes, half is reached by chance,
-so under 32 fragments count only on a server that had a slot at the leader's last check, or at a new leader's first.
+so under 32 fragments do not count. The leader also applies the old rule when a regular member has become a substitute, when one has been reintegrated, and at the start of its term,
+because it does not know what has happened before. A failure alone does not start it, since the moves would compete with the rebuild.
 
 A substitute is a member, so it did not search for the copies that relocations left on it, which stayed until the hourly sweep. The leader now asks it to.
 
 ## Costs and limits
 
-- The leader keeps that state in memory. After a failover in the middle of a move, a substitute with under half of a share keeps it. So does a spare that is a substitute, after an outage
-  in which it got less.
+- A return or a failover also moves back what writers have moved in that group, once the pool is idle.
 - A server that was slow or in maintenance gets no fragment back, so the bound does not cover what stands for it.
 - A group logs its members, and restarts its rebuild, when a substitute's entry changes too. Holders are compared with the index only if they have fragments.
 - A leader examines its holder lists every 2 s while stripes commit. An idle group has no timer.
 - A group whose writers have used all substitutes has up to 36 holders. Three simultaneous failures of unrelated servers then hit some stripe up to about six times as often, by the count of
   triples in a group; with 512 servers that is 7% to 11% instead of 1.9%. The loss of any two servers, or of a tolerated domain, still hits none.
 - The checks before an exclusion count a group's holders, so that of several unrelated servers is refused more often. That of one tolerated domain counts the limit per domain instead.
-- A writer moves no fragment to a server with under half of the members' mean weight, which filled one in a test. Beside a rack that is too large to be tolerated, it gives a small rack no third holder of the group.
+- A substitute with under half of the members' mean weight [gets no fragment](bugs/pool/light-substitute-fills.md), and a writer moves none to such a member. Beside a rack that is too large to be tolerated, it gives a small rack no third holder of the group.
 - `pool maintain` no longer waits for stripes that only move between members, because that can last as long as a job runs.

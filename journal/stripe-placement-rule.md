@@ -19,7 +19,7 @@ count a stripe as misplaced if it moves a stored fragment.
 | Allow one substitute per recovered member that the stripe lacks | Rejected on paper. A narrow stripe lacks most members, so it could stay anywhere. |
 | A substitute keeps a fragment within the limit, and only while no member that was never avoided has room for it | Chosen. It is the writers' own choice with every recovered member avoided, so it holds at every width, and a recovery moves nothing. |
 
-Since every group has [standing substitutes](standing-substitutes.md), the second condition applies only to a group with an overloaded one. `concentrated_stripe_count` separates the stripes
+Since every group has [standing substitutes](standing-substitutes.md), the second condition applies only after a reassigned slot or a failover, and to a group with an overloaded one. `concentrated_stripe_count` separates the stripes
 that lack a tolerance from those that only unbalance the pool. Only the former impair the health, and only the latter may ever be deferred.
 
 After a window on every rack, all servers are `Recovered`, and a server that loses its slot to a weight would be a valid substitute. A table change that takes a slot from an assigned

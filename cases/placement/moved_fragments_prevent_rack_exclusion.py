@@ -1,28 +1,36 @@
 """One of nine equal racks can be excluded while it runs, also after writes during which servers paused for 0.15 s.
 
-No stripe has more than two fragments in a rack. The control pauses no server.
+No stripe has more than two fragments in a rack, but the only group has fragments on all three servers of the excluded one.
+The control pauses no server.
 Promises: OP2, OP13. Kind: a refused procedure.
 """
 
 from harness.namespaces import enter_network_namespace
 from rack_support import RackPool
-from substitute_support import pause_servers_in_turn, verify_array, write_array
-from support import MIB, assert_true, run_case
+from substitute_support import pause_servers_in_turn, verify_array, write_until_moved
+from support import IS_CONTROL, MIB, assert_true, run_case
 
 RACKS = [index // 3 for index in range(27)]
-GROUP_COUNT = 4
-SHAPE = (GROUP_COUNT, 24, MIB // 2)
+SHAPE = (4, 8, 2 * MIB)
+
+
+def list_used_racks(servers):
+    """Return the servers of each rack all of whose servers have fragments."""
+    stored_mib = servers.list_stored_mib()
+    racks = (range(first, first + 3) for first in range(0, len(RACKS), 3))
+    return [rack for rack in racks if all(stored_mib[index] for index in rack)]
 
 
 def check_behaviour(pool):
-    servers = RackPool(pool).create_pool(RACKS, "--groups", GROUP_COUNT)
+    servers = RackPool(pool).create_pool(RACKS, "--groups", 1)
     array = pool.open_run().open_array("data", create=True)
     with pause_servers_in_turn(servers, range(len(RACKS)), 1):
-        write_array(array, *SHAPE)
+        write_until_moved(array, SHAPE, lambda: len(list_used_racks(servers)) >= 2)
     pool.run_command("wait", "--all-up", "--timeout", 90)
-    result = pool.run_command("pool", "exclude", 9, 10, 11, check=False)
+    rack = range(9, 12) if IS_CONTROL else list_used_racks(servers)[-1]
+    result = pool.run_command("pool", "exclude", *rack, check=False)
     assert_true(result.returncode == 0, result.stderr)
-    servers.stop_servers([9, 10, 11])
+    servers.stop_servers(rack)
     verify_array(array, *SHAPE)
     return "accepted"
 

@@ -112,7 +112,7 @@ impl GroupAudit<'_> {
 
     fn verify_substitutes(&self, placement: &Placement) -> Result<()> {
         let holder_lists = self.stripes.values().map(|stripe| (&stripe.holders[..], 1));
-        let is_overloaded = placement.has_overloaded_substitute(self.scope.group, holder_lists, |_| false);
+        let is_overloaded = placement.has_overloaded_substitute(self.scope.group, holder_lists);
         let policy = if is_overloaded { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep };
         let layout = placement.get_layout(self.scope.group);
         for stripe in self.stripes.values() {

@@ -8,6 +8,7 @@ use epochstore_placement::{GroupLayout, Placement, SubstitutePolicy};
 use epochstore_protocol::{ContainerId, FragmentId, GroupId, ServerId, ServerInstance};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use crate::damage::{DamageTable, StripeKey};
 use crate::plan::{is_misplaced, is_reachable};
@@ -22,6 +23,8 @@ pub(crate) struct LedGroup {
     pub inventory_changed: Notify,
     /// The last policy, and the layout under which it was chosen. `None` in a new term as leader.
     pub policy: Mutex<Option<(SubstitutePolicy, GroupLayout)>>,
+    /// When a holder or a quota was last reported to be short of space.
+    pub pressure_report_time: Mutex<Option<Instant>>,
     /// One channel per task, because a channel wakes its receivers in a random order.
     changes: Mutex<Vec<watch::Sender<()>>>,
 }
@@ -34,6 +37,7 @@ impl LedGroup {
             new_damage: Notify::new(),
             inventory_changed: Notify::new(),
             policy: Mutex::default(),
+            pressure_report_time: Mutex::default(),
             changes: Mutex::default(),
         }
     }
@@ -56,7 +60,7 @@ impl LedGroup {
         let is_due = last.as_ref().is_none_or(|(policy, earlier_layout)| {
             *policy == SubstitutePolicy::Vacate || layout.has_reassigned_slot(earlier_layout)
         });
-        let is_vacating = (is_due || placement.has_overloaded_substitute(self.id, iter_lists(), |_| false))
+        let is_vacating = (is_due || placement.has_overloaded_substitute(self.id, iter_lists()))
             && iter_lists().any(|(holders, _)| is_misplaced(placement, self.id, SubstitutePolicy::Vacate, holders));
         let policy = if is_vacating { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep };
         *last = Some((policy, layout.clone()));

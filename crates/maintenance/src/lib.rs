@@ -149,6 +149,7 @@ impl Maintenance {
         tokio::spawn(quota_refusals::report_refusals(context.clone()));
         tokio::spawn(replacements::expire_replacements(context.clone()));
         tokio::spawn(pressure::monitor_pressure(context.clone()));
+        tokio::spawn(pressure::report_holder_pressure(context.clone()));
         tokio::spawn(downtime::follow_downtimes(context.clone()));
         tokio::spawn(repair::release_idle_buffers(context.clone()));
         tokio::spawn(scrub::run_background_scrubs(context.clone()));
@@ -239,7 +240,7 @@ impl Maintenance {
     pub fn handle_store(&self, scope: StripeScope, copy: CopyId) {
         self.context.sweeps.insert_new_copy(scope, copy.generation);
         self.context.client_activity.record_store(copy.fragment.stripe.client);
-        self.context.pressure.request_check();
+        self.context.pressure.record_store();
     }
 
     /// Handles `FragmentRequest::ScheduleSweep`.
@@ -256,6 +257,13 @@ impl Maintenance {
     /// Notes that the quota of `container` has refused a write of `write_bytes`.
     pub fn handle_quota_refusal(&self, container: ContainerId, write_bytes: u64) {
         self.context.quota_refusals.record_refusal(container, write_bytes);
+    }
+
+    /// Handles `Request::ReportSpacePressure`.
+    pub fn handle_space_pressure(&self, group: GroupId) {
+        if let Some(group) = self.context.get_group(group) {
+            *group.pressure_report_time.lock() = Some(tokio::time::Instant::now());
+        }
     }
 
     /// Notes that a leader has deleted the fragments of freed stripes.

@@ -1,23 +1,33 @@
 //! Tells the group hosts when space or index memory is short, so that overwritten versions are dropped at once.
+//! Also tells the leaders of this holder's groups, so that they postpone no work that frees space.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::RetentionPressure;
+use epochstore_protocol::{GroupId, Request, RetentionPressure};
+use futures::future::join_all;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::context::Context;
+use crate::led_group::LedGroup;
 
 /// Above this many index entries per target in the groups that a server leads, memory counts as short. The server also
 /// holds about three times as many as a backup.
 const TARGET_ENTRY_COUNT_MAX: u64 = 2_000_000;
 /// The minimum time between two checks.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The time between two reports of a holder that receives fragments under pressure. A failed one is not repeated sooner.
+const REPORT_INTERVAL: Duration = Duration::from_secs(3);
+/// For how long a leader applies a report.
+const REPORT_LIFETIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct PressureMonitor {
     check_request: Notify,
+    report_request: Notify,
     is_under_pressure: AtomicBool,
 }
 
@@ -27,9 +37,43 @@ impl PressureMonitor {
         self.check_request.notify_one();
     }
 
+    pub fn record_store(&self) {
+        self.request_check();
+        if self.is_under_pressure() {
+            self.report_request.notify_one();
+        }
+    }
+
     pub fn is_under_pressure(&self) -> bool {
         self.is_under_pressure.load(Ordering::Relaxed)
     }
+
+    /// Returns whether this server, or by a recent report a holder or a quota, is short of space.
+    pub fn is_group_under_pressure(&self, group: &LedGroup) -> bool {
+        self.is_under_pressure()
+            || group.pressure_report_time.lock().is_some_and(|time| time.elapsed() < REPORT_LIFETIME)
+    }
+}
+
+pub(crate) async fn report_holder_pressure(context: Arc<Context>) {
+    loop {
+        context.pressure.report_request.notified().await;
+        let next_time = Instant::now() + REPORT_INTERVAL;
+        let scopes = context.stores.iter().flat_map(|store| store.list_scopes());
+        let groups = BTreeSet::from_iter(scopes.map(|scope| scope.group));
+        report_pressure(&context, groups).await;
+        sleep_until(next_time).await;
+    }
+}
+
+/// Sends `Request::ReportSpacePressure` once to the leader of each of `groups`.
+pub(crate) async fn report_pressure(context: &Context, groups: impl IntoIterator<Item = GroupId>) {
+    let placement = context.get_placement();
+    let calls = groups.into_iter().filter_map(|group| {
+        let leader = placement.find_layout(group)?.get_leader()?;
+        Some(context.session.call_server(leader, Request::ReportSpacePressure(group)))
+    });
+    _ = timeout(REPORT_INTERVAL, join_all(calls)).await;
 }
 
 /// Checks while usage changes and while the pressure lasts.

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
+use crate::pressure::report_pressure;
 
 /// Lower bound of the pause between two rounds. It lasts at least as long as the round, which loads the groups' threads.
 const ROUND_PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -70,6 +71,7 @@ async fn handle_refusal(context: &Context, container: ContainerId, write_bytes: 
     let required_bytes = try_join_all(estimates).await?.into_iter().fold(write_bytes, u64::saturating_add);
     if get_quota().filter(is_reclamation_needed).is_some_and(|quota| required_bytes <= quota.limit_bytes) {
         context.session.call_group(deciding_group, GroupRequest::EndHistoryWindow(container)).await?;
+        report_pressure(context, (0..group_count).map(GroupId)).await;
     }
     Ok(())
 }

@@ -237,7 +237,7 @@ impl<'a> Rebuild<'a> {
         let (context, pass) = (self.context, DeferrablePass::default());
         let stored_bytes = context.sum_stored_bytes();
         let deadline = context.balance_deferral.lock().begin_pass(stored_bytes, Instant::now());
-        let deadline = deadline.filter(|_| !context.pressure.is_under_pressure());
+        let deadline = deadline.filter(|_| !context.pressure.is_group_under_pressure(self.group));
         if deadline.is_none() || !pass.defer_under_load(context) {
             Rebuild { pass: deadline.map(|_| &pass), ..self }.relocate_stripes(WorkClass::Rebuild, is_selected).await?;
         }

@@ -55,7 +55,7 @@ fn is_postponed(context: &Context, group: &LedGroup, detector: &mut BurstDetecto
     let Ok(write_count) = context.read_group(group.id, |view| view.index.get_write_count()) else { return false };
     let memory = context.hosts.get_memory_budget();
     detector.detect_burst(Instant::now(), write_count, context.throttle.is_under_load())
-        && !context.pressure.is_under_pressure()
+        && !context.pressure.is_group_under_pressure(group)
         && memory.get_used_bytes() < memory.get_limit_bytes() / BURST_MEMORY_DIVISOR
 }
 

@@ -177,13 +177,12 @@ impl Placement {
     }
 
     /// Returns whether a substitute of `group` holds over half as many fragments as a regular member would, or less if it
-    /// has a lower weight. A server that has lost its slot holds all. Unless it `may_have_had_slot`, a few fragments are
-    /// no overload. `holder_lists` are the group's, with their stripe counts.
+    /// has a lower weight. A few fragments are no overload.
+    /// `holder_lists` are the group's, with their stripe counts.
     pub fn has_overloaded_substitute<'a>(
         &self,
         group: GroupId,
         holder_lists: impl IntoIterator<Item = (&'a [ServerId], u64)>,
-        may_have_had_slot: impl Fn(ServerId) -> bool,
     ) -> bool {
         let layout = self.get_layout(group);
         if layout.get_substitutes().is_empty() {
@@ -201,7 +200,7 @@ impl Placement {
         layout.get_substitutes().iter().any(|&server| {
             let fragment_count = fragment_counts[server.0 as usize];
             fragment_count as f64 > fragment_count_max * (get_weight(server) / mean_weight).min(1.0)
-                && (fragment_count >= OVERLOAD_FRAGMENT_COUNT_MIN || may_have_had_slot(server))
+                && fragment_count >= OVERLOAD_FRAGMENT_COUNT_MIN
         })
     }
 

@@ -27,7 +27,7 @@ fn write_stripes(layout: &GroupLayout, is_slow: impl Fn(ServerId) -> bool) -> Ve
 }
 
 fn is_overloaded(placement: &Placement, group: GroupId, stripes: &[Vec<ServerId>]) -> bool {
-    placement.has_overloaded_substitute(group, stripes.iter().map(|holders| (&holders[..], 1)), |_| true)
+    placement.has_overloaded_substitute(group, stripes.iter().map(|holders| (&holders[..], 1)))
 }
 
 #[test]
@@ -99,10 +99,11 @@ fn a_spare_and_a_light_substitute_are_overloaded() {
     let stripes = write_stripes(&compute_layouts(&map)[0], |server| server == member);
     assert!(!stripes.iter().flatten().any(|&holder| holder == layout.get_substitutes()[0]));
     map.servers[member.0 as usize].state = ServerState::Down;
+    assert!(layout.has_reassigned_slot(&compute_layouts(&map)[0]));
     let spare_stripes = write_stripes(&compute_layouts(&map)[0], |_| false);
-    for (stripe_count, may_have_had_slot, expected) in [(1, true, true), (31, false, false), (32, false, true)] {
+    for (stripe_count, expected) in [(31, false), (32, true)] {
         let holder_lists = [(&spare_stripes[0][..], stripe_count)];
-        assert_eq!(healthy.has_overloaded_substitute(group, holder_lists, |_| may_have_had_slot), expected);
+        assert_eq!(healthy.has_overloaded_substitute(group, holder_lists), expected);
     }
 }
 

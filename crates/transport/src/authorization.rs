@@ -75,6 +75,7 @@ fn classify_request(request: &Request) -> (&'static str, Right) {
         Request::Group { request, .. } => classify_group_request(request),
         Request::ReportBadFragment { scope, .. } => ("reporting a bad fragment", Right::Read(scope.container)),
         Request::ReportInventoryChange { .. } => ("reporting a changed inventory", Right::Serve),
+        Request::ReportSpacePressure(_) => ("reporting a shortage of space", Right::Serve),
         Request::Pool(request) | Request::PoolUpdate(request, _) => classify_pool_request(request),
         Request::GetStatus => ("reading a server's status", Right::Administer),
         Request::GetSpace(container) => ("reading a server's space", Right::Read(*container)),

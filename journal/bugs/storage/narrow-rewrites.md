@@ -10,6 +10,6 @@
 
 **Rejected.** Removing the exemption: stripes at a plan's limit of parts would be rewritten for ever.
 
-**Left open.** An array's stripe with at least half of the new width [stays](rebuilt-arrays-stay-narrow.md).
+**Limit.** An array's stripe with at least half of the new width needed [a further fix](rebuilt-arrays-stay-narrow.md).
 
 **Tests.** The cases `rebuilt_stripes_stay_narrow` and `merged_stripes_stay_narrow_after_extension`.

@@ -8,10 +8,13 @@ checkpoints got `NoSpace`, and `wait` did not return.
 **Cause.** The table returns to two members per domain at any imbalance. A nearly full server asked to be avoided only if an extension had added it, or its peers had more disks.
 
 **Fix.** A server whose count of groups makes the imbalance excessive follows the rule of [an added one](added-server-stops-writes.md). The remaining servers
-of a partly failed ninth rack are now avoided too, so that its rebuild ends. But a fast rebuild can fill them some seconds before that, which `nine_racks_fill_remaining_servers` showed in four of five runs.
+of a partly failed ninth rack are now avoided too, so that its rebuild ends. A fast rebuild still filled them some seconds before that, in four of five runs. A nearly full server therefore refuses
+repaired and moved fragments until it has compared itself with its peers, and for up to 15 s more if it asks to be avoided.
 
 **Rejected.** A capacity check in `pool reintegrate`. It would miss the upgrade, failures and later writes.
 
 **Cost.** While such servers are avoided, stripes are narrower, and those that still need a fragment on them are rewritten.
 
-**Test.** The case `partial_reintegration_fills_servers`.
+**Open.** The dead fragments of those rewrites can fill the other servers of a fuller pool, probably because compaction lags. A holder cannot tell these rewrites from aggregation, which must not wait.
+
+**Tests.** The cases `partial_reintegration_fills_servers` and `rebuild_fills_ninth_rack`. `nine_racks_fill_remaining_servers` is expected to fail.

@@ -72,6 +72,10 @@ pub(super) async fn handle_request(
             world.call_maintenance(server, |maintenance| maintenance.handle_inventory_change(group, holder));
             Response::Done
         }
+        Request::ReportSpacePressure(group) => {
+            world.call_maintenance(server, |maintenance| maintenance.handle_space_pressure(group));
+            Response::Done
+        }
         Request::Pool(request) | Request::PoolUpdate(request, _) => Response::Pool(call_pool(world, server, &request)?),
         request => panic!("the simulator does not serve {request:?}"),
     };
