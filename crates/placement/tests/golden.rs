@@ -80,7 +80,7 @@ fn substitutes_and_their_choice_are_those_of_format_7() {
         }
         compute_crc32c(&encode(&servers))
     });
-    assert_eq!(checksums, [0; 5]);
+    assert_eq!(checksums, [2837234280, 2284904684, 1442087136, 1810424392, 1862365343]);
 }
 
 #[test]

@@ -200,7 +200,7 @@ fn flapping_rack_with_a_short_service_is_excluded_on_a_loaded_host() {
             Flapping { servers: RACK, outage: 2 * SECOND, service: [SECOND / 10, SECOND * 2 / 5][seed as usize % 2] };
         let (mut pool, faults) =
             (Pool::from_seed(seed), LoadedHost(fault, Pauses::from_seed(seed, |_| SECOND * 3 / 10)));
-        while pool.now < 55 * SECOND && !RACK.clone().all(|id| pool.is_down(ServerId(id))) {
+        while pool.now < 55 * SECOND && !RACK.clone().all(|id| pool.is_avoided(ServerId(id))) {
             let end_time = pool.now + STEP;
             run_until(&mut pool, end_time, &faults, RACK, &format!("seed={seed}"));
         }
