@@ -41,7 +41,7 @@ that condition no extension, weight or return would move anything.
 Writers spread their moves, whereas a server that has lost its slot holds a whole share. Above half of one, scaled down for a light server, the leader applies the
 [old rule](stripe-placement-rule.md) to the group until nothing moves under it. That also bounds the imbalance that writers can cause. With few stripes, half is reached by chance,
 so under 32 fragments do not count. The leader also applies the old rule when a regular member has become a substitute, when one has been reintegrated, and at the start of its term,
-because it does not know what has happened before. A failure alone does not start it, since the moves would compete with the rebuild.
+because it does not know what has happened before. A change of the leader for a slow server or a maintenance does not start it, so that a window moves nothing. A failure alone does not start it, since the moves would compete with the rebuild.
 
 A substitute is a member, so it did not search for the copies that relocations left on it, which stayed until the hourly sweep. The leader now asks it to.
 

@@ -13,6 +13,14 @@ use tokio::time::Instant;
 use crate::damage::{DamageTable, StripeKey};
 use crate::plan::{is_misplaced, is_reachable};
 
+/// The last policy, and the layout under which it was chosen.
+pub(crate) struct PolicyState {
+    policy: SubstitutePolicy,
+    layout: GroupLayout,
+    /// Whether a slot may have been reassigned before this term as leader.
+    is_history_unknown: bool,
+}
+
 pub(crate) struct LedGroup {
     pub id: GroupId,
     /// Never locked while a host's lock is being acquired.
@@ -21,8 +29,8 @@ pub(crate) struct LedGroup {
     pub new_damage: Notify,
     /// Makes rebuild start over, because a holder has lost or regained a device.
     pub inventory_changed: Notify,
-    /// The last policy, and the layout under which it was chosen. `None` in a new term as leader.
-    pub policy: Mutex<Option<(SubstitutePolicy, GroupLayout)>>,
+    /// `None` in a new term as leader.
+    pub policy: Mutex<Option<PolicyState>>,
     /// When a holder or a quota was last reported to be short of space.
     pub pressure_report_time: Mutex<Option<Instant>>,
     /// One channel per task, because a channel wakes its receivers in a random order.
@@ -53,18 +61,31 @@ impl LedGroup {
     }
 
     /// Returns the policy for the stripes of `view`. The substitutes give up all their fragments once a member can take
-    /// back its share, or one of them is overloaded. A new leader does not know whether the former has happened.
+    /// back its share, or one of them is overloaded. A new leader has to assume the former, unless it only stands in for
+    /// an avoided member or returns from that state.
     pub fn update_policy(&self, placement: &Placement, view: LeaderView<'_>) -> SubstitutePolicy {
         let iter_lists = || view.index.iter_holder_lists().map(|(_, list)| (&list.holders[..], list.stripe_count));
-        let (mut last, layout) = (self.policy.lock(), placement.get_layout(self.id));
-        let is_due = last.as_ref().is_none_or(|(policy, earlier_layout)| {
-            *policy == SubstitutePolicy::Vacate || layout.has_reassigned_slot(earlier_layout)
+        let (mut state, layout) = (self.policy.lock(), placement.get_layout(self.id));
+        let map = placement.get_map();
+        let was_avoided = |server| map.get_server(server).is_some_and(|entry| entry.state.has_substitutes());
+        let has_avoided_slot = || {
+            layout.get_regular_members().iter().any(|&member| map.is_slow(member))
+                || map.iter_servers().any(|(server, _)| map.is_stopped_for_maintenance(server))
+        };
+        let state = state.get_or_insert_with(|| PolicyState {
+            policy: SubstitutePolicy::Keep,
+            layout: layout.clone(),
+            is_history_unknown: !layout.get_leader().is_some_and(was_avoided),
         });
+        let is_first_pass = state.is_history_unknown && !has_avoided_slot();
+        state.is_history_unknown &= !is_first_pass;
+        let is_due =
+            is_first_pass || state.policy == SubstitutePolicy::Vacate || layout.has_reassigned_slot(&state.layout);
         let is_vacating = (is_due || placement.has_overloaded_substitute(self.id, iter_lists()))
             && iter_lists().any(|(holders, _)| is_misplaced(placement, self.id, SubstitutePolicy::Vacate, holders));
-        let policy = if is_vacating { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep };
-        *last = Some((policy, layout.clone()));
-        policy
+        state.policy = if is_vacating { SubstitutePolicy::Vacate } else { SubstitutePolicy::Keep };
+        state.layout.clone_from(layout);
+        state.policy
     }
 
     /// Queues an unchecked claim that a fragment is missing or corrupt.
