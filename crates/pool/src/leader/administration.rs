@@ -65,8 +65,11 @@ impl Leader {
         if matches!(request, PoolRequest::Extend(_) | PoolRequest::SetWeight(..) | PoolRequest::BeginMaintenance(..)) {
             self.create_table().await?;
         }
-        if matches!(request, PoolRequest::Reintegrate(_)) && super::membership::has_large_indexes(node) {
-            self.remove_unassigned_servers().await?;
+        if let PoolRequest::Reintegrate(servers) = &request {
+            let map = self.build_assigned_map()?;
+            if servers.iter().filter_map(|server| map.get_server(*server)).any(|entry| entry.state != ServerState::Up) {
+                self.remove_unassigned_servers().await?;
+            }
         }
         self.commit_request(sender, request, None, order, replacement).await
     }
