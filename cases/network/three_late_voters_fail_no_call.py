@@ -19,8 +19,8 @@ DELAY_SECONDS = float(os.environ.get("CASE_DELAY_SECONDS", 2))
 REPLACEMENT_SECONDS_MAX = 90
 
 
-def check_behaviour(pool, delay_seconds=DELAY_SECONDS, timeout_seconds=60):
-    hosts, delays = Router().add_hosts(SERVER_COUNT), PacketDelays(delay_seconds)
+def check_behaviour(pool):
+    hosts, delays = Router().add_hosts(SERVER_COUNT), PacketDelays(DELAY_SECONDS)
     servers = RoutedServers(pool, hosts, ())
     pool.run_command("pool", "create", "--output", pool.directory, *(f"{host.address}:7400" for host in hosts))
     for index in range(SERVER_COUNT):
@@ -29,7 +29,7 @@ def check_behaviour(pool, delay_seconds=DELAY_SECONDS, timeout_seconds=60):
         servers.start_servers(range(SERVER_COUNT))
         pool.run_command("pool", "format", "--groups", SERVER_COUNT)
         status = wait_for_status(pool, lambda status: len(status["service_voters"]) == 5)
-        run = pool.open_run(timeout=timeout_seconds)
+        run = pool.open_run(timeout=60)
         late_voters = sorted(status["service_voters"], key=lambda index: index != status["service_leader"])[:3]
         run.set_retention(1)
         for index in late_voters:
