@@ -28,7 +28,15 @@ The case explains the faults. Each figure is one run's slowest step in seconds. 
 | 5; 10; 20, with 72 servers | none; stopped, throttled, burst; starved, burst | | 9.6; 18.6; 7.2 |
 
 Both failed reads had the third cause. In the refused commits, the stopped rack and the starved server were three down holders of a stripe, which is beyond its parities.
-The 16 groups that stayed unserved at full size did not occur, so their cause is unknown.
+With that fix and the [one rule for timeouts](../../one-timeout-rule.md), nine further runs passed: 5.5 s at a spread of 0; stopped, 12.4, 14.1 and 14.4 s at 3, and 18.2 s at 10; stopped and throttled, 23.0 s at 10
+and 27.5 s at 30; starved with a burst at 10, 14.0 s, and 12.1 s beside a stopped rack.
+
+## Open: it still fails on several machines
+
+With all these fixes, 512 servers on eight machines were killed 6 s into a checkpoint of a quarter of the full job, and started 3 s later. **The job failed**: groups were unserved for 30 s, waiting for the pool service
+or copying their index, while clients made 1.2 million connects. By the servers' logs, the start itself was no cause: a leader was elected 3 s after the first start, and all but four servers had registered 3 s later.
+But the leader changed 9 s after that election and twice more, and 12 s after the first change 59 servers were marked down. The probable cause is the overload by reconnecting clients and failovers, which one host did not reproduce.
+That is not confirmed, and no fix was tried.
 
 ## Three late voters
 
