@@ -29,6 +29,6 @@ conflict on the time still needs the separate commit.
 **Not built.** An unconditional put would save the lookup, but lets concurrent writers lower the time. A time in every commit sends all writes of a shared file to one
 group. The data's epochs are no times, and a rollback changes them.
 
-**The last interval.** The update before a write is marked as unsynced. If no other time replaces it within 3 s, readers report it as 2 s later, so a
+**The last interval.** The update before a write is marked as unsynced. If its writer does not sync within 3 s, readers report a time 2 s later, so a
 [failed writer's last writes](bugs/files/killed-writer-keeps-time.md) have a time of their own. Attached handles store no time, so that ranks
 do not all update one key. Their exporter stores it at the export and at each sync.

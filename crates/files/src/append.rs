@@ -1,12 +1,37 @@
 //! Atomic appends. Each one puts the file's append key and is conditional on it, so of two that have read the same size
 //! only one commits. The condition on the record orders it with truncations.
+//!
+//! A long append would lose every such race against short ones. So after a conflict it puts a reservation in that key, for
+//! which the others wait. A reservation only delays them, so no result depends on its expiry.
+
+use std::time::Duration;
 
 use bytes::Bytes;
+use epochstore_client::{Epoch, Error, Versioned};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
-use crate::metadata::convert_data_error;
+use crate::format::decode_value;
+use crate::metadata::{convert_data_error, decode_record};
 use crate::size::{AttemptCount, SizeState};
 use crate::write_queue::copy_bytes;
-use crate::{File, Result};
+use crate::{File, FileError, Result};
+
+/// The commit of a shorter append takes about as long as that of a reservation.
+const RESERVING_BYTES_MIN: usize = 256 << 10;
+/// A reservation lasts this many times as long as the attempt that has lost.
+const RESERVATION_DURATION_FACTOR: u32 = 4;
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What the attempts of one append share.
+#[derive(Default)]
+struct AppendAttempts {
+    count: AttemptCount,
+    /// How long the next attempt reserves the file's end.
+    reservation_duration: Mutex<Option<Duration>>,
+    /// The epoch of this append's last reservation.
+    reservation_epoch: Mutex<Option<Epoch>>,
+}
 
 impl File {
     /// Writes `data` at the end of the file in one commit, and returns the offset after it. It overwrites no other
@@ -27,28 +52,83 @@ impl File {
             return self.get_size().await.map(Ok);
         }
         let _guard = self.0.shared.append_lock.lock().await;
-        let attempts = AttemptCount::default();
-        let result =
-            self.0.file_system.retry_conflicts(|| self.try_append(expected_size, data.clone(), &attempts)).await;
+        let result = self.run_append(expected_size, data).await;
         // The append's time covers no later write.
         *self.0.time_update.lock() = None;
         self.invalidate_cache();
         result
     }
 
+    /// The wait for another append's reservation does not count towards the timeout.
+    async fn run_append(&self, expected_size: Option<u64>, data: Bytes) -> Result<Result<u64, u64>> {
+        let (file_system, attempts) = (&self.0.file_system, AppendAttempts::default());
+        loop {
+            let attempt = || self.try_append(expected_size, data.clone(), &attempts);
+            if let Some(result) = file_system.retry_conflicts(attempt).await? {
+                return Ok(result);
+            }
+            while self.read_append_value().await?.is_some_and(|stored| self.is_reserved(&stored, &attempts)) {
+                sleep(RESERVATION_POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn read_append_value(&self) -> Result<Option<Versioned<Bytes>>> {
+        Ok(self.0.file_system.read_values(&[self.get_node().build_append_key()]).await?.value.remove(0))
+    }
+
+    /// Returns whether `stored` is an unexpired reservation of another append. This client's timeout limits its duration.
+    fn is_reserved(&self, stored: &Versioned<Bytes>, attempts: &AppendAttempts) -> bool {
+        let session = self.0.file_system.get_container().get_pool().get_session();
+        let age = session.get_clock().to_unix_time().abs_diff(stored.epoch.to_unix_time());
+        Some(stored.epoch) != *attempts.reservation_epoch.lock()
+            && decode_value(&stored.value)
+                .is_ok_and(|duration: Duration| age < duration.min(session.get_options().timeout))
+    }
+
+    /// Returns `false` if another append has a reservation.
+    async fn reserve_end(&self, duration: Duration, attempts: &AppendAttempts) -> Result<bool> {
+        let (mut transaction, key) = (self.0.file_system.begin_transaction()?, self.get_node().build_append_key());
+        let keys = [self.get_node().build_record_key(), key.clone()];
+        let values = transaction.read_values(&keys).await?;
+        // The key must not outlive a removed file.
+        decode_record(self.get_node(), values[0].as_ref())?;
+        if values[1].as_ref().is_some_and(|stored| self.is_reserved(stored, attempts)) {
+            return Ok(false);
+        }
+        transaction.put_value(&key, &duration)?;
+        let epoch = transaction.commit().await?;
+        *attempts.reservation_epoch.lock() = Some(epoch);
+        Ok(true)
+    }
+
+    /// Returns `None` if another append has a reservation.
     async fn try_append(
         &self,
         expected_size: Option<u64>,
         bytes: Bytes,
-        attempts: &AttemptCount,
-    ) -> Result<Result<u64, u64>> {
-        let (node, data) = (self.get_node(), &self.0.data);
+        attempts: &AppendAttempts,
+    ) -> Result<Option<Result<u64, u64>>> {
+        let reservation_duration = *attempts.reservation_duration.lock();
+        if let Some(duration) = reservation_duration
+            && !self.reserve_end(duration, attempts).await?
+        {
+            return Ok(None);
+        }
+        let (node, data, start_time) = (self.get_node(), &self.0.data, Instant::now());
+        // With an expected size, another append ends the attempts.
+        let may_reserve = expected_size.is_none() && bytes.len() >= RESERVING_BYTES_MIN;
         let mut transaction = self.0.file_system.begin_transaction()?;
         let state = transaction.read_size(node).await?;
-        transaction.advance_size_time(node, &state, attempts)?;
+        if let Some((epoch, value)) = state.append_epoch.zip(state.append_value.clone())
+            && self.is_reserved(&Versioned { epoch, value }, attempts)
+        {
+            return Ok(None);
+        }
+        transaction.advance_size_time(node, &state, &attempts.count)?;
         let SizeState { record: old_record, append_epoch, size, .. } = state;
         if expected_size.is_some_and(|expected_size| expected_size != size.byte_count) {
-            return Ok(Err(size.byte_count));
+            return Ok(Some(Err(size.byte_count)));
         }
         let range = size.byte_count..size.byte_count.saturating_add(bytes.len() as u64);
         self.check_ranges(std::slice::from_ref(&range), bytes.len())?;
@@ -62,8 +142,12 @@ impl File {
         }
         transaction.write_array(data, range.clone().into(), bytes)?;
         match transaction.commit().await {
-            Err(crate::FileError::Store(error)) => Err(convert_data_error(data, error)),
-            result => result.and(Ok(Ok(range.end))),
+            Err(conflict @ FileError::Store(Error::ConditionFailed(_))) if may_reserve => {
+                *attempts.reservation_duration.lock() = Some(start_time.elapsed() * RESERVATION_DURATION_FACTOR);
+                Err(conflict)
+            }
+            Err(FileError::Store(error)) => Err(convert_data_error(data, error)),
+            result => result.and(Ok(Some(Ok(range.end)))),
         }
     }
 }

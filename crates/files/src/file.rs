@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
+use epochstore_protocol::draw_random_id;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -86,6 +87,8 @@ pub(crate) struct OpenFile {
     synced_count: AtomicU64,
     /// `None` after an open or a sync.
     pub(crate) time_update: parking_lot::Mutex<Option<TimeUpdate>>,
+    /// Identifies the marks of this handle's writes since its last sync.
+    pub(crate) writer_id: AtomicU64,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
     has_set_id_bits: AtomicBool,
     pub(crate) mode_update: parking_lot::Mutex<Option<ModeUpdate>>,
@@ -240,6 +243,7 @@ impl File {
         let reserved_range =
             file_system.attach_reserved_range(node, label.clone(), chunk_bytes, reserved_bytes, reservation_epoch)?;
         let data = file_system.attach_data(node, label.clone(), chunk_bytes, FILE_BYTES_MAX, validated_epoch)?;
+        let writer_id = draw_random_id()?.into();
         Ok(file_system.open_files.clone().add_file(node, |shared| OpenFile {
             data,
             writes: create_write_buffer(file_system.in_flight_budget.clone()),
@@ -257,6 +261,7 @@ impl File {
             write_count: AtomicU64::new(0),
             synced_count: AtomicU64::new(0),
             time_update: Default::default(),
+            writer_id,
             mode_update: Default::default(),
         }))
     }
@@ -440,7 +445,7 @@ impl File {
             self.0.synced_count.fetch_max(write_count, Ordering::SeqCst);
         };
         self.wait_for_writes().await.inspect_err(|_| record_sync())?;
-        self.end_time_update().await;
+        let writer_id = self.end_time_update().await;
         self.invalidate_cache();
         if (is_modified || self.0.is_exported.load(Ordering::SeqCst)) && !self.0.is_attached {
             let update = |record: &mut Record| {
@@ -448,7 +453,7 @@ impl File {
                     self.apply_set_id_policy(record);
                 }
             };
-            self.0.file_system.update_record(self.get_node(), Some(NewTime::Current), update).await?;
+            self.0.file_system.update_record(self.get_node(), Some(NewTime::Synced(writer_id)), update).await?;
         }
         record_sync();
         Ok(())

@@ -11,7 +11,7 @@
 //! | NUL, `d`, move index | empty; put by every rename of a directory with that [index](Node::get_move_index); only in shard 0 of the root |
 //! | NUL, `r`, node id | the [`Record`] of a node that was created in this shard, wherever it has moved since |
 //! | NUL, `t`, node id | that node's [`StoredTime`] |
-//! | NUL, `a`, node id | empty; put by every append to that file |
+//! | NUL, `a`, node id | empty after every append to that file, or a long append's reservation: a `Duration` from the value's epoch |
 //!
 //! The files that are open without a name are the entries of [`Node::UNLINKED`].
 
@@ -87,10 +87,19 @@ pub(crate) enum StoredTime {
         timestamp: Timestamp,
         explicit_time: ModificationTime,
     },
-    /// Since format 7, the time that precedes a handle's writes. They may change the file for a further interval.
+    /// Since format 7, the time of a file that handles may change without storing another.
     Unsynced {
         timestamp: Timestamp,
+        marks: Vec<WriteMark>,
     },
+}
+
+/// Precedes a handle's writes, which may then change the file for one interval.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct WriteMark {
+    /// The writer whose sync removes this mark. Without one it stands for any count of writers, and only expires.
+    pub(crate) writer_id: Option<u64>,
+    pub(crate) timestamp: Timestamp,
 }
 
 /// When a value was put. Since format 6 it can also follow a [`Record`] in its value.

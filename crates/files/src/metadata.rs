@@ -1,7 +1,7 @@
 //! Reads and changes the size, times and permissions of a node.
 
 use std::sync::OnceLock;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use epochstore_client::{Array, ArrayDefinition, Epoch, Error, OwnedArray, ReadPosition, ValueKey, Versioned};
@@ -11,7 +11,6 @@ use crate::error::reject_argument;
 use crate::format::{CHANGE_AKEY, MODE_MASK, Node, NodeKind, Record, decode_dated_record};
 use crate::size::FileSize;
 use crate::times::{NewTime, WriteInterval, find_modification_time};
-use crate::write_time::TIME_UPDATE_INTERVAL;
 use crate::{FileError, FileSystem, ObservedNode, Result};
 
 /// The properties of a node.
@@ -116,9 +115,9 @@ impl FileSystem {
         };
         let mut modification_time = find_modification_time(&values[1..])?;
         let mut change_time = self.load_change_time(values[0].as_ref(), &values[1..]).await?;
-        if self.find_write_interval(values[1].as_ref(), epoch) == WriteInterval::Ended {
+        if let WriteInterval::Ended(end_time) = self.find_write_interval(values[1].as_ref(), epoch) {
             // The writer may have failed after a write that followed a reader's copy.
-            modification_time += TIME_UPDATE_INTERVAL;
+            modification_time = end_time.max(modification_time + Duration::from_micros(1));
             change_time = change_time.max(modification_time);
         }
         let size = file_size.map_or(0, |size| size.byte_count);

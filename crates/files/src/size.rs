@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::reject_argument;
 use crate::format::{FILE_BYTES_MAX, Record};
 use crate::metadata::{StoredRecord, convert_data_error};
+use crate::times::NewTime;
 use crate::transaction::Transaction;
 use crate::{FileError, FileSystem, Node, Result};
 
@@ -29,8 +30,10 @@ pub(crate) struct FileSize {
 /// What an append or a truncation has read.
 pub(crate) struct SizeState {
     pub(crate) record: Record,
-    /// The epoch of the last append.
+    /// The epoch of the last append or reservation.
     pub(crate) append_epoch: Option<Epoch>,
+    /// The value at `append_epoch`.
+    pub(crate) append_value: Option<Bytes>,
     pub(crate) size: FileSize,
     time: Option<Versioned<Bytes>>,
 }
@@ -128,16 +131,21 @@ impl Transaction<'_> {
         self.require_value(&keys[0], Some(record.write_epoch))?;
         let append_epoch = values[1].as_ref().map(|stored| stored.epoch);
         let size = self.file_system.find_size(node, record.clone(), append_epoch.unwrap_or_default()).await?;
-        Ok(SizeState { record: record.value, append_epoch, size, time: values[2].clone() })
+        let append_value = values[1].as_ref().map(|stored| stored.value.clone());
+        Ok(SizeState { record: record.value, append_epoch, append_value, size, time: values[2].clone() })
     }
 
     /// Advances the modification time without undoing a concurrent sync's. A reader may have seen that time with the old size,
     /// so every attempt stores a later one.
     pub(crate) fn advance_size_time(&mut self, node: Node, state: &SizeState, attempts: &AttemptCount) -> Result<()> {
         let key = node.build_time_key();
-        if attempts.0.fetch_add(1, Ordering::Relaxed) < TIME_CONDITION_ATTEMPT_COUNT {
+        let time = if attempts.0.fetch_add(1, Ordering::Relaxed) < TIME_CONDITION_ATTEMPT_COUNT {
             self.require_value(&key, state.time.as_ref().map(|stored| stored.epoch))?;
-        }
-        self.put_later_time(&key, state.time.as_ref())
+            NewTime::Current
+        } else {
+            // This may replace marks that have been stored since the read.
+            NewTime::Unsynced(None)
+        };
+        self.put_time_after(&key, time, state.time.as_ref()).map(drop)
     }
 }

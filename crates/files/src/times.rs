@@ -6,8 +6,8 @@ use bytes::Bytes;
 use epochstore_client::{Epoch, Versioned};
 
 use crate::format::{
-    CHANGE_AKEY, Key, ModificationTime, Node, Record, StoredTime, TIME_AKEY_PREFIX, Timestamp, decode_dated_record,
-    decode_value, encode_value,
+    CHANGE_AKEY, Key, ModificationTime, Node, Record, StoredTime, TIME_AKEY_PREFIX, Timestamp, WriteMark,
+    decode_dated_record, decode_value, encode_value,
 };
 use crate::transaction::Transaction;
 use crate::write_time::TIME_UPDATE_INTERVAL;
@@ -17,14 +17,19 @@ use crate::{FileSystem, Result};
 const WALL_TIME_TOLERANCE: Duration = Duration::from_secs(1);
 /// A node's time does not descend by less than this, which exceeds the difference between two clients' wall times.
 const BACKWARD_STEP_MIN: Duration = Duration::from_secs(10);
+/// Further writers of a file share one [`WriteMark`].
+const MARK_COUNT_MAX: usize = 16;
 
 /// The time that [`Transaction::advance_time`] or [`FileSystem::update_record`] stores.
 #[derive(Clone, Copy)]
 pub(crate) enum NewTime {
     Explicit(SystemTime),
+    /// The current time. Like the next two, it keeps the marks of other writers until they expire.
     Current,
-    /// The current time, which also covers the writes that end within [`TIME_UPDATE_INTERVAL`].
-    Unsynced,
+    /// The current time, after all writes of the writer with this id.
+    Synced(u64),
+    /// The current time, with a mark for this writer's writes that end within [`TIME_UPDATE_INTERVAL`].
+    Unsynced(Option<u64>),
 }
 
 /// Whether writes may have followed the value of a file's time key without replacing it.
@@ -33,7 +38,27 @@ pub(crate) enum WriteInterval {
     None,
     /// Further ones may still follow.
     Open,
-    Ended,
+    /// None has followed this time.
+    Ended(SystemTime),
+}
+
+impl WriteMark {
+    fn has_expired(&self, current_time: Epoch) -> bool {
+        current_time.to_unix_time()
+            >= self.timestamp.put_time.to_unix_time() + TIME_UPDATE_INTERVAL + WALL_TIME_TOLERANCE
+    }
+}
+
+/// Returns the marks in the value of a time key, oldest first.
+fn decode_marks(stored: Option<&Versioned<Bytes>>) -> Vec<WriteMark> {
+    let Some((epoch, Ok(StoredTime::Unsynced { mut marks, .. }))) =
+        stored.map(|stored| (stored.epoch, decode_value(&stored.value)))
+    else {
+        return Vec::new();
+    };
+    // The value may have been restored from a pool whose time was ahead.
+    marks.iter_mut().for_each(|mark| mark.timestamp.put_time = mark.timestamp.put_time.min(epoch));
+    marks
 }
 
 impl Timestamp {
@@ -98,15 +123,12 @@ impl FileSystem {
 
     /// Returns the state of the value of a time key that was read at `read_epoch`.
     pub(crate) fn find_write_interval(&self, stored: Option<&Versioned<Bytes>>, read_epoch: Epoch) -> WriteInterval {
-        let Some((epoch, Ok(StoredTime::Unsynced { timestamp }))) =
-            stored.map(|stored| (stored.epoch, decode_value(&stored.value)))
-        else {
-            return WriteInterval::None;
-        };
+        let Some(mark) = decode_marks(stored).pop() else { return WriteInterval::None };
         let session = self.get_container().get_pool().get_session();
-        let current_time = self.snapshot_epoch.unwrap_or_else(|| session.get_clock().max(read_epoch)).to_unix_time();
-        let end_time = epoch.min(timestamp.put_time).to_unix_time() + TIME_UPDATE_INTERVAL + WALL_TIME_TOLERANCE;
-        if current_time < end_time { WriteInterval::Open } else { WriteInterval::Ended }
+        match mark.has_expired(self.snapshot_epoch.unwrap_or_else(|| session.get_clock().max(read_epoch))) {
+            true => WriteInterval::Ended(mark.timestamp.to_system_time() + TIME_UPDATE_INTERVAL),
+            false => WriteInterval::Open,
+        }
     }
 
     /// Like [`find_change_time`], but a rollback counts with the time that it has stored.
@@ -148,42 +170,59 @@ impl Transaction<'_> {
 
     /// Puts the time key of a node, or the change key of a shard.
     pub(crate) fn put_time(&mut self, key: &Key, explicit_time: ModificationTime) -> Result<Timestamp> {
-        self.put_time_after(key, explicit_time.map_or(NewTime::Current, NewTime::Explicit), Timestamp::default())
+        self.put_time_after(key, explicit_time.map_or(NewTime::Current, NewTime::Explicit), None)
     }
 
     /// Replaces the `stored` value of a time key with a later time, on the condition that it is unchanged. Returns `false`
     /// and puts nothing if another client has stored a time after `start_epoch`, so that conflicts end after two commits.
-    /// An explicit `time` has no condition.
+    /// A mark is omitted only for a later one that no sync removes. An explicit `time` has no condition.
     pub(crate) fn advance_time(
         &mut self,
         key: &Key,
         stored: Option<&Versioned<Bytes>>,
         start_epoch: Epoch,
-        time: NewTime,
+        mut time: NewTime,
     ) -> Result<bool> {
         if let NewTime::Explicit(explicit_time) = time {
             return self.put_time(key, Some(explicit_time)).and(Ok(true));
         }
         let previous_time = stored.map(decode_time).transpose()?.unwrap_or_default().0.timestamp;
         if stored.is_some_and(|stored| stored.epoch.min(previous_time.put_time) > start_epoch) {
-            return Ok(false);
+            let is_covering = |mark: &WriteMark| mark.writer_id.is_none() && mark.timestamp.put_time > start_epoch;
+            if !matches!(time, NewTime::Unsynced(_)) || decode_marks(stored).iter().any(is_covering) {
+                return Ok(false);
+            }
+            time = NewTime::Unsynced(None);
         }
         self.require_value(key, stored.map(|stored| stored.epoch))?;
-        self.put_time_after(key, time, previous_time).and(Ok(true))
+        self.put_time_after(key, time, stored).and(Ok(true))
     }
 
     /// Puts a time that is later than the `stored` value of `key`, without a condition.
-    pub(crate) fn put_later_time(&mut self, key: &Key, stored: Option<&Versioned<Bytes>>) -> Result<()> {
+    pub(crate) fn put_time_after(
+        &mut self,
+        key: &Key,
+        time: NewTime,
+        stored: Option<&Versioned<Bytes>>,
+    ) -> Result<Timestamp> {
         let previous_time = stored.map(decode_time).transpose()?.unwrap_or_default().0.timestamp;
-        self.put_time_after(key, NewTime::Current, previous_time).map(drop)
-    }
-
-    fn put_time_after(&mut self, key: &Key, time: NewTime, previous_time: Timestamp) -> Result<Timestamp> {
         let timestamp = self.file_system.create_timestamp(previous_time);
+        let mut marks = decode_marks(stored);
+        marks.retain(|mark| !mark.has_expired(timestamp.put_time));
+        if let NewTime::Synced(writer_id) | NewTime::Unsynced(Some(writer_id)) = time {
+            marks.retain(|mark| mark.writer_id != Some(writer_id));
+        }
+        match time {
+            NewTime::Unsynced(writer_id @ Some(_)) if marks.len() < MARK_COUNT_MAX => {
+                marks.push(WriteMark { writer_id, timestamp });
+            }
+            NewTime::Unsynced(_) => marks = vec![WriteMark { writer_id: None, timestamp }],
+            _ => {}
+        }
         let value = match time {
             NewTime::Explicit(time) => StoredTime::Dated { timestamp, explicit_time: Some(time) },
-            NewTime::Current => StoredTime::Dated { timestamp, explicit_time: None },
-            NewTime::Unsynced => StoredTime::Unsynced { timestamp },
+            _ if marks.is_empty() => StoredTime::Dated { timestamp, explicit_time: None },
+            _ => StoredTime::Unsynced { timestamp, marks },
         };
         self.put_value(key, &value).and(Ok(timestamp))
     }
@@ -266,7 +305,7 @@ fn decode_time(stored: &Versioned<Bytes>) -> Result<(PutTime, ModificationTime)>
         StoredTime::Explicit(time) => (convert_undated(stored.epoch), Some(time)),
         StoredTime::Timestamped { put_time, explicit_time } => (convert_undated(put_time), explicit_time),
         StoredTime::Dated { timestamp, explicit_time } => (PutTime { timestamp, is_dated: true }, explicit_time),
-        StoredTime::Unsynced { timestamp } => (PutTime { timestamp, is_dated: true }, None),
+        StoredTime::Unsynced { timestamp, .. } => (PutTime { timestamp, is_dated: true }, None),
     })
 }
 

@@ -1,6 +1,7 @@
 //! Advances a file's modification time before its writes commit, so that no failure leaves new contents with the old time.
 //! See `journal/file-write-times.md`.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_client::{Error, Predecessor};
@@ -11,8 +12,8 @@ use tokio::time::Instant;
 use crate::times::NewTime;
 use crate::{File, FileError};
 
-/// One stored time covers the writes that end within this interval, and before the next sync. If neither replaces it, the
-/// file's time becomes the end of the interval.
+/// One stored time covers the writes that end within this interval, and before the next sync. Without such a sync or a later
+/// time, the file's time becomes the end of the interval.
 pub(crate) const TIME_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A handle's latest update of the modification time.
@@ -53,14 +54,17 @@ impl File {
     }
 
     /// Makes the next write store a time. It waits for an update in flight, which would replace the caller's.
-    pub(crate) async fn end_time_update(&self) {
-        let update = {
+    /// Returns the id in the marks of the earlier writes.
+    pub(crate) async fn end_time_update(&self) -> u64 {
+        let (update, writer_id) = {
             let _queue = self.0.queue.lock().await;
-            self.0.time_update.lock().take()
+            let mut update = self.0.time_update.lock();
+            (update.take(), self.0.writer_id.fetch_add(1, Ordering::SeqCst))
         };
         if let Some(TimeUpdate { source: TimeSource::Commit(commit), .. }) = update {
             let _ = commit.await;
         }
+        writer_id
     }
 
     /// Returns the update of the modification time for which a commit that ends at `write_end` must wait, unless that has succeeded.
@@ -78,8 +82,9 @@ impl File {
             _ => {}
         }
         let (file_system, node) = (self.0.file_system.clone(), self.get_node());
+        let time = NewTime::Unsynced(Some(self.0.writer_id.load(Ordering::SeqCst)));
         // The task runs during the transfer of the write's fragments.
-        let task = tokio::spawn(async move { file_system.update_record(node, Some(NewTime::Unsynced), |_| {}).await });
+        let task = tokio::spawn(async move { file_system.update_record(node, Some(time), |_| {}).await });
         let commit = task.map(|result| match result {
             Ok(Ok(_)) => Ok(()),
             Ok(Err(FileError::Store(error))) => Err(error.into()),

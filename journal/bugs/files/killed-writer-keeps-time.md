@@ -11,7 +11,13 @@ the interval stores another time before it returns. A creation's time covers onl
 
 Reporting the current time during the interval was rejected, because every `stat` would differ. The data's newest epoch changes with a rollback, and no query returns it.
 
-**Cost and limit.** An overwrite within 2 s of a creation costs one more commit. The time of an idle, unsynced file changes once. Another handle's sync or append replaces the mark
-(`killed_mount_hides_write_after_other_sync`), and attached handles store none. A count of writers in the value would make all ranks of a shared file conflict.
+**Second fix.** Another handle's sync, append or truncation replaced the mark. The value now lists up to 16 marks, each with its writer's random id. Every update
+already had a condition on the value, so it carries the unexpired marks over without a further request, and a sync removes only its own. A count of writers would make
+all ranks of a shared file conflict. Instead, a writer that loses a conflict, or finds the list full, stores one mark without an id. That only expires, and serves all who began before it.
+An append or a truncation that has dropped its condition on the time, after three attempts, stores such a mark too.
 
-**Tests.** `killed_mount_hides_later_write` and `killed_mount_hides_overwrite_of_new_file`.
+**Cost and limit.** An overwrite within 2 s of a creation costs one more commit. The time of an idle, unsynced file changes once, and so can that of a file whose updates have conflicted.
+An explicit time, as from `touch`, removes all marks, because it must not change by itself. An append without the condition can replace a mark that is over 1 s younger than its own.
+Attached handles store none: each of 40,000 ranks would have to read one key every 2 s (`attached_writer_keeps_modification_time`).
+
+**Tests.** `killed_mount_hides_later_write`, `killed_mount_hides_overwrite_of_new_file`, `killed_mount_hides_write_after_other_sync` and `killed_mount_hides_write_after_other_append`.
