@@ -37,8 +37,8 @@ The third still failed for 5 of 20 directories until the mount's own lookup repe
 **Limit.** If another host moves a directory during the call, a `renameat` of the moved directory whose paths have no directory component waits for a lookup that its own lock blocks. After 1 s the directory gets a new id instead.
 
 Several renaming processes hold the kernel's rename lock almost continuously. With four, `stat` of the new path failed for 11 of 20 directories
-(`mount_concurrent_renames_block_directory_move`). An `O_PATH` open sends no request, so it keeps a file's temporary id, and cannot be reopened
-(`mount_path_descriptor_fails_after_rename`, which passes on 0.5.0).
+(`mount_concurrent_renames_block_directory_move`). An `O_PATH` open sends no request, so the mount must
+[identify it](bugs/mount/mount-path-descriptor.md) to give it a file's permanent id.
 
 The mount's own lookup is subject to the permission bits too. So an ordinary user's mount cannot apply a move below a directory that the user may not search,
 and every step from the moved directory fails after 2 s (`mount_directory_moved_below_private_parent`).

@@ -190,6 +190,26 @@ pub(crate) async fn is_truncation_call(context: &RequestContext) -> bool {
     read_system_call(context).await.is_some_and(|call| call.number == libc::SYS_ftruncate)
 }
 
+/// Returns whether the caller is known to be in an open with `O_PATH`, for which the kernel sends no `open` request.
+pub(crate) async fn is_path_open_call(context: &RequestContext) -> bool {
+    let flags = match read_system_call(context).await {
+        Some(SystemCall { number: libc::SYS_openat, arguments, .. }) => arguments[2],
+        #[cfg(target_arch = "x86_64")]
+        Some(SystemCall { number: libc::SYS_open, arguments, .. }) => arguments[1],
+        _ => 0,
+    };
+    flags as libc::c_int & libc::O_PATH != 0
+}
+
+/// Returns whether the caller is known to be in a rename.
+pub(crate) async fn is_rename_call(context: &RequestContext) -> bool {
+    read_system_call(context).await.is_some_and(|call| match call.number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => true,
+        number => matches!(number, libc::SYS_renameat | libc::SYS_renameat2),
+    })
+}
+
 /// Returns a link to the file for which the caller is in `lseek` or a sync.
 pub(crate) async fn find_descriptor_path(context: &RequestContext) -> Option<PathBuf> {
     let SystemCall { number, arguments, .. } = read_system_call(context).await?;

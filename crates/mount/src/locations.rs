@@ -84,6 +84,11 @@ impl Location {
         self.set_name((parent_id, parent), name);
     }
 
+    /// Returns whether the kernel may have this directory under its current id outside `parent`.
+    pub(crate) fn may_need_move(&self, parent: Node) -> bool {
+        !self.name.is_empty() && (self.parent != parent || (self.has_unconfirmed_move && self.unmoved_id.is_none()))
+    }
+
     /// Makes the current lookup and later ones report `id`.
     pub(crate) fn replace_id(&mut self, id: INodeNo) {
         (self.replacement_id, self.unmoved_id) = (Some(id), Some(id));

@@ -13,6 +13,7 @@ use fuser::{Errno, FileAttr, INodeNo};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::caller::{is_path_open_call, is_rename_call};
 use crate::inode::Inode;
 use crate::own_lookups::is_own_thread;
 use crate::permission_checks::FileOrigin;
@@ -55,6 +56,8 @@ struct Lookup {
     parent: Node,
     name: OsString,
     inode: Arc<Inode>,
+    /// The last directory whose move was applied between two lookups of this thread.
+    moved_directory: Option<Node>,
 }
 
 impl LookupHistory {
@@ -118,6 +121,11 @@ impl MountState {
         let _running_guard = history.running_lookups.lock().subscribe();
         let previous = history.last_lookups.lock().remove(&thread_id);
         let mut immovable_directory = None;
+        let mut moved_directory = previous.as_ref().and_then(|lookup| lookup.moved_directory);
+        // A repeated rename has found its source again, so this may be the lookup of its target.
+        let follows_moved_source = previous
+            .as_ref()
+            .is_some_and(|lookup| Some(lookup.inode.node) == moved_directory && lookup.inode.node != parent);
         if let Some(Lookup { inode, .. }) = &previous
             && inode.location.lock().has_unconfirmed_move
             // A lookup inside the directory shows that the kernel has moved it.
@@ -126,6 +134,7 @@ impl MountState {
         {
             self.confirm_found_move(inode).await;
             immovable_directory = inode.location.lock().has_unconfirmed_move.then_some(inode.node);
+            moved_directory = Some(inode.node);
         }
         for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
             let result = self.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error);
@@ -136,16 +145,23 @@ impl MountState {
                 |source: &Lookup| source.inode.node == node && source.parent == parent && source.name != name;
             let may_be_rename_target = (thread_id != 0).then(|| previous.as_ref().is_some_and(is_source));
             let is_directory = node.get_kind() == NodeKind::Directory;
+            let is_moved_target = follows_moved_source
+                && is_directory
+                && Some(node) != moved_directory
+                && inode.location.lock().may_need_move(parent)
+                && is_rename_call(context).await;
             let replacement_id = {
                 let (mut location, allocate_id) = (inode.location.lock(), || self.allocate_replacement_id());
                 location.record_lookup(node.get_kind(), (parent_id, parent), name, may_be_rename_target, allocate_id);
-                if immovable_directory == Some(node) {
+                if immovable_directory == Some(node) || is_moved_target {
                     // This repetition of a rename already holds the lock that prevents the move.
                     location.replace_id(allocate_id());
                 }
                 location.replacement_id
             };
-            if let Some(id) = replacement_id.filter(|_| is_directory || !history.is_repeating_open(thread_id)) {
+            if let Some(id) = replacement_id
+                && (is_directory || !self.needs_permanent_id(context).await)
+            {
                 reference.id = id;
             }
             let attributes = match self.get_cached_attributes(&inode).await {
@@ -153,7 +169,7 @@ impl MountState {
                 result => result?,
             };
             if is_directory {
-                let lookup = Lookup { time: Instant::now(), parent, name: name.into(), inode };
+                let lookup = Lookup { time: Instant::now(), parent, name: name.into(), inode, moved_directory };
                 history.last_lookups.lock().insert(thread_id, lookup);
             } else {
                 inode.pending_checks.lock().insert(thread_id, FileOrigin::Lookup);
@@ -161,6 +177,12 @@ impl MountState {
             return Ok((attributes, reference));
         }
         Err(Errno::ESTALE)
+    }
+
+    /// Returns whether the caller opens a file, and `ESTALE` cannot make it look up the name again.
+    async fn needs_permanent_id(&self, context: &RequestContext) -> bool {
+        self.lookup_history.is_repeating_open(context.pid())
+            || (!is_own_thread(context.pid()) && is_path_open_call(context).await)
     }
 }
 
