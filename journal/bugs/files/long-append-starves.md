@@ -12,6 +12,6 @@ The conditions of the commits are unchanged, so an early expiry costs only an at
 
 Reserving the byte range by extending the file was rejected: readers would see zeros, for good if the writer died.
 
-**Cost.** One more commit per contended long append, during which short ones wait. After its failure they wait for the expiry.
+**Cost.** One more commit per contended long append, during which short ones wait. After its failure they wait for the expiry, and once more if a rollback or a restore gives that value a new epoch.
 
 **Tests.** `mount_long_append_starves` and `killed_long_append_blocks_others`.
