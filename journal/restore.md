@@ -56,10 +56,10 @@ starts again. A candidate could get the horizon, which [no longer happens](bugs/
   differs from a pool in which that time has not passed yet (`early_clocks_reissue_discarded_epoch`).
 - An epoch that a program computes from a time between the pool's last write and its restart is refused.
 - A count above 1 is taken for exact unless more writers have closed, so a restore can lose exactly the surplus writers. The marker detected that if the
-  restore copied files. Now the owner of such an attempt keeps a connection of its own to one server, and reconnects every 50 ms while that fails. Its handshake sees the
+  restore copied files. Now the owner of such an attempt keeps a connection of its own to one server, and reconnects while that fails, after 50 ms at first and at most 1 s. Its handshake sees the
   history between the backup and the restore, which the servers then refuse, and so the commit fails (`restore_drops_uncounted_writer`). The session cannot do that, because servers
   would refuse all its later requests. It costs one held request per 8 s.
-  An owner that is suspended or cut off for that whole time has received the same bytes as after a plain restart, and the disks equal those of a job with an exact count
+  An owner that is suspended or cut off for that whole time, or misses one below its delay, has received the same bytes as after a plain restart, and the disks equal those of a job with an exact count
   (`restore_beside_suspended_owner_drops_writer`). Only the workers have other information, and they have exited. Making them wait for the owner would let a suspended
   process block others, and refusing every start would lose the attempts of MPI jobs in a power loss.
 - A group keeps [every gap](bugs/recovery/dropped-restart-gaps.md), at 20 bytes each.

@@ -27,7 +27,8 @@ STARTS = {"start_get": f'"field", NULL, {BUFFER}', "start_get_decomposed": f'"fi
 # These leave no work for a later commit or wait, or belong to that commit or wait.
 OTHER_FUNCTIONS = """
     abort advance_exchange begin_exchange check_coverage check_failure commit defer_gets export_checkpoint find_attribute
-    find_variable flush get get_decomposed get_extents get_step get_strings list_attributes list_variables receive_message
+    find_variable flush get get_attempt_id get_decomposed get_extents get_step get_strings list_attributes list_variables
+    receive_message
     record_failure select_attributes set_writer_count start_commit start_shared_commit take_message test_commit
     wait_for_commit wait_for_gets
 """

@@ -17,7 +17,8 @@ from support import IS_CONTROL, assert_equal, assert_true, capture_refusal, run_
 ARRAY_NAME = "daily/monday" if IS_CONTROL else "incremental/monday"
 JOB_SOURCE = """
 import sys, epochstore
-epochstore.connect().container(sys.argv[1]).begin_checkpoint(1).commit()
+for step in (1, 2):
+    epochstore.connect().container(sys.argv[1]).begin_checkpoint(step).commit()
 """
 
 

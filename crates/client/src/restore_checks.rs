@@ -15,10 +15,11 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::support::run_requests;
 use crate::{Error, Pool, Result};
 
-/// The delay between two requests of a [`HistoryMonitor`], and so between its attempts to connect.
-const REQUEST_DELAY: Duration = Duration::from_millis(50);
-/// The delay after a refusal, which is permanent unless the server only lags.
-const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// The delay between two requests of a [`HistoryMonitor`] is the sum of the delays since its last success divided by this,
+/// within the two bounds.
+const REQUEST_DELAY_DIVISOR: u32 = 64;
+const REQUEST_DELAY_MIN: Duration = Duration::from_millis(50);
+const REQUEST_DELAY_MAX: Duration = Duration::from_secs(1);
 /// How long a server has to answer, beyond the time for which it holds the request.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The count of the servers that [`HistoryMonitor::has_discarded_history`] asks at most.
@@ -124,21 +125,21 @@ fn list_addresses(session: &Session) -> Vec<String> {
 
 /// Each handshake updates the history that `shared_connector` knows.
 async fn follow_history(session: Session, shared_connector: Arc<Mutex<Connector>>) {
-    let mut server_index = session.get_seen_epoch().get_group().0.into();
+    let (mut server_index, mut failure_duration) = (session.get_seen_epoch().get_group().0.into(), Duration::ZERO);
     loop {
         let (connector, addresses) = (shared_connector.lock().clone(), list_addresses(&session));
         let Some(index) = usize::checked_rem(server_index, addresses.len()) else { return };
-        if let Err(error) = send_probe(&connector, &addresses[index], MAP_WAIT_TIMEOUT_MAX).await {
-            server_index += 1;
-            if error.is_history_refusal() {
-                sleep(REFUSAL_DELAY).await;
-            }
+        match send_probe(&connector, &addresses[index], MAP_WAIT_TIMEOUT_MAX).await {
+            Ok(()) => failure_duration = Duration::ZERO,
+            Err(_) => server_index += 1,
         }
         // A server that is starting accepts a connector without a history, and reports none.
         if connector.get_history_stamp().is_none() {
             *shared_connector.lock() = create_connector(&session);
         }
-        sleep(REQUEST_DELAY).await;
+        let delay = (failure_duration / REQUEST_DELAY_DIVISOR).clamp(REQUEST_DELAY_MIN, REQUEST_DELAY_MAX);
+        sleep(delay).await;
+        failure_duration += delay;
     }
 }
 

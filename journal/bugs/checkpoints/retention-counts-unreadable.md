@@ -11,6 +11,10 @@ supersede none. That is one unlogged request per group, and only if a deletion i
 
 **Not fixed.** Corruption that nothing has read, in more fragments of a stripe than it has parities. Holders verify each fragment's checksum on arrival, so only a read of
 the disks can find it: 135 TB per checkpoint of the main job. Before the commit that would about double the checkpoint's time. After it, retention would need the space of one more checkpoint
-until the read ends, which `set_retention(2)` already gives. A failure just after any check is undetectable. These costs are counts; neither was built.
+until the read ends, which `set_retention(2)` already gives. A failure just after any check is undetectable.
+
+A prototype committed, ran `checkpoint verify`, and applied retention only if that succeeded. It kept step 1 when the disks were damaged before the commit. With the same damage
+just after the verification, it deleted step 1, and step 2 was unreadable. So the read only moves the window by the duration of one checkpoint. It took 0.7 to 1.2 s beside the 1.6 to 1.7 s
+of writing 256 MiB, in three runs of the development build on a loaded host. In the main job one process cannot read 135 TB, and its ranks have returned to their computation. It was not adopted.
 
 **Tests.** The case `retention_keeps_last_readable_checkpoint`, and the expected failure `retention_trusts_unread_corruption`.
