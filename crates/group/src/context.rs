@@ -100,6 +100,11 @@ impl Context {
         self.placement.as_ref().map_or(0, |placement| placement.get_map().servers.len())
     }
 
+    /// Returns whether `container` has a quota, and the pool has another container.
+    pub fn has_share(&self, container: ContainerId) -> bool {
+        self.catalog.quotas.contains_key(&container) && self.catalog.containers.len() > 1
+    }
+
     pub fn get_group_count(&self) -> usize {
         self.placement.as_ref().map_or(0, |placement| placement.get_map().parameters.group_count.into())
     }

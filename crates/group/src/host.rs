@@ -47,6 +47,7 @@ impl HostedGroup {
         let current = MemoryCharge {
             replica_bytes: self.group.estimate_memory_bytes(),
             inline_bytes: self.group.get_inline_bytes(),
+            deletion_bytes: self.group.sum_deletion_bytes(context),
             pending_bytes: self.group.get_leader().map_or(0, |leader| leader.estimate_pending_bytes()),
         };
         if current != self.charge {

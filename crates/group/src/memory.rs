@@ -38,6 +38,8 @@ pub struct MemoryBudget {
     fragment_count: AtomicU64,
     /// The part of `replica_bytes` that the payloads of inline stripes take.
     inline_bytes: AtomicU64,
+    /// The part of `replica_bytes` that records the deletions of containers with a share.
+    deletion_bytes: AtomicU64,
     available_space_bytes: AtomicU64,
 }
 
@@ -50,6 +52,7 @@ impl MemoryBudget {
             pending_bytes: AtomicU64::new(0),
             fragment_count: AtomicU64::new(0),
             inline_bytes: AtomicU64::new(0),
+            deletion_bytes: AtomicU64::new(0),
             available_space_bytes: AtomicU64::new(INLINE_BYTES_INITIAL * INLINE_SPACE_DIVISOR),
         }
     }
@@ -62,6 +65,14 @@ impl MemoryBudget {
     /// Returns the estimated usage.
     pub fn get_used_bytes(&self) -> u64 {
         self.replica_bytes.load(Ordering::Relaxed) + self.fragment_count.load(Ordering::Relaxed) * FRAGMENT_ENTRY_BYTES
+    }
+
+    /// Returns the usage that admission counts. No share refuses a deletion, so what those add beyond the start of the
+    /// scarce part must not refuse other containers. It is bounded by the entries that the shares have admitted.
+    fn get_counted_bytes(&self) -> u64 {
+        let used_bytes = self.get_used_bytes();
+        let excess_bytes = used_bytes.saturating_sub(self.limit_bytes - self.limit_bytes / SCARCE_DIVISOR);
+        used_bytes - excess_bytes.min(self.deletion_bytes.load(Ordering::Relaxed))
     }
 
     /// Returns the part of the estimated usage that the index replicas have.
@@ -104,7 +115,7 @@ impl MemoryBudget {
 
     /// Returns what is left of the limit and the reserve.
     pub(crate) fn get_unused_bytes(&self) -> u64 {
-        self.limit_bytes.saturating_add(self.limit_bytes / RESERVE_DIVISOR).saturating_sub(self.get_used_bytes())
+        self.limit_bytes.saturating_add(self.limit_bytes / RESERVE_DIVISOR).saturating_sub(self.get_counted_bytes())
     }
 
     /// Returns what is left below the middle of the scarce part. No single update of a large container with a quota passes that.
@@ -114,13 +125,13 @@ impl MemoryBudget {
 
     /// Returns what is left of the scarce part of the limit.
     pub(crate) fn get_scarce_bytes(&self) -> u64 {
-        self.limit_bytes.saturating_sub(self.get_used_bytes()).min(self.limit_bytes / SCARCE_DIVISOR)
+        self.limit_bytes.saturating_sub(self.get_counted_bytes()).min(self.limit_bytes / SCARCE_DIVISOR)
     }
 
     pub(crate) fn get_level(&self) -> UsageLevel {
         if self.get_used_bytes() < self.limit_bytes - self.limit_bytes / SCARCE_DIVISOR {
             UsageLevel::Available
-        } else if self.get_used_bytes() < self.limit_bytes {
+        } else if self.get_counted_bytes() < self.limit_bytes {
             UsageLevel::Scarce
         } else if self.get_unused_bytes() > 0 {
             UsageLevel::Exhausted
@@ -140,6 +151,7 @@ impl MemoryBudget {
         // A wrapping addition subtracts if the share has shrunk.
         self.replica_bytes.fetch_add(current.replica_bytes.wrapping_sub(previous.replica_bytes), Ordering::Relaxed);
         self.inline_bytes.fetch_add(current.inline_bytes.wrapping_sub(previous.inline_bytes), Ordering::Relaxed);
+        self.deletion_bytes.fetch_add(current.deletion_bytes.wrapping_sub(previous.deletion_bytes), Ordering::Relaxed);
         self.pending_bytes.fetch_add(current.pending_bytes.wrapping_sub(previous.pending_bytes), Ordering::Relaxed);
     }
 }
@@ -149,5 +161,6 @@ impl MemoryBudget {
 pub(crate) struct MemoryCharge {
     pub replica_bytes: u64,
     pub inline_bytes: u64,
+    pub deletion_bytes: u64,
     pub pending_bytes: u64,
 }

@@ -30,6 +30,8 @@ pub struct GroupIndex {
     pub(crate) memory_bytes: usize,
     /// The part of `memory_bytes` that the payloads of inline stripes take.
     pub(crate) inline_bytes: usize,
+    /// The containers for which [`Container::has_many_deletions`] holds. A sum over all would slow each commit.
+    pub(crate) deleting_containers: BTreeSet<ContainerId>,
     /// The sum of the entry counts of `containers`.
     pub(crate) entry_count: u64,
     /// Affects no result, and is not in an image.
@@ -152,6 +154,7 @@ impl GroupIndex {
             self.memory_bytes -= intent.estimate_memory_bytes();
         }
         self.guard_intents.retain(|id| self.intents.contains_key(id));
+        self.deleting_containers.remove(&container);
         let Some(container) = self.containers.remove(&container) else { return };
         self.memory_bytes -= container.estimate_memory_bytes();
         self.inline_bytes -= container.stripes.inline.get_memory_bytes();
@@ -183,6 +186,13 @@ impl GroupIndex {
     /// Returns the part of [`Self::get_memory_bytes`] that the applied writes of `container` take.
     pub fn get_container_memory_bytes(&self, container: ContainerId) -> usize {
         self.containers.get(&container).map_or(0, |state| state.estimate_memory_bytes())
+    }
+
+    /// Returns the part of [`Self::get_memory_bytes`] that records the end of the selected containers' values and extents.
+    /// It omits those with only a few.
+    pub fn sum_deletion_bytes(&self, is_selected: impl Fn(ContainerId) -> bool) -> usize {
+        let selected = self.deleting_containers.iter().filter(|&&container| is_selected(container));
+        selected.filter_map(|container| self.containers.get(container)).map(Container::estimate_deletion_bytes).sum()
     }
 
     /// Returns the part of [`Self::get_memory_bytes`] that the payloads of inline stripes take.
@@ -410,11 +420,17 @@ impl GroupIndex {
 
     /// Creates `container` if it is absent, and keeps `memory_bytes` in step with the change.
     fn modify_container<T>(&mut self, container: ContainerId, modify: impl FnOnce(&mut Container) -> T) -> T {
-        let entry = self.containers.entry(container);
+        let (id, entry) = (container, self.containers.entry(container));
         let container = entry.and_modify(|existing| self.memory_bytes -= existing.estimate_memory_bytes()).or_default();
         self.inline_bytes -= container.stripes.inline.get_memory_bytes();
         self.entry_count -= container.count_entries();
+        let had_many_deletions = container.has_many_deletions();
         let result = modify(container);
+        if had_many_deletions && !container.has_many_deletions() {
+            self.deleting_containers.remove(&id);
+        } else if !had_many_deletions && container.has_many_deletions() {
+            self.deleting_containers.insert(id);
+        }
         self.entry_count += container.count_entries();
         self.inline_bytes += container.stripes.inline.get_memory_bytes();
         self.memory_bytes += container.estimate_memory_bytes();

@@ -80,6 +80,8 @@ fn restore_index((containers, intents, inline_stripes): PrimaryState) -> Result<
         + index.intents.values().map(Intent::estimate_memory_bytes).sum::<usize>();
     index.entry_count = index.containers.values().map(Container::count_entries).sum();
     index.inline_bytes = index.containers.values().map(|container| container.stripes.inline.get_memory_bytes()).sum();
+    let deleting = index.containers.iter().filter(|(_, container)| container.has_many_deletions());
+    index.deleting_containers = deleting.map(|(&id, _)| id).collect();
     Ok(index)
 }
 
@@ -145,6 +147,7 @@ fn restore_values(container: &mut Container) -> Result<()> {
         container.values.version_count += versions.len() as u64;
         container.expiries.extend((0..versions.len()).filter_map(|index| make_version_expiry(key, versions, index)));
         for version in versions {
+            container.values.tombstone_count += usize::from(version.value.is_none());
             container.values.version_memory_bytes += version.estimate_memory_bytes(key);
             for slice in version.get_slices() {
                 let owner = container.values.extent_keys.entry(slice.extent).or_insert_with(|| key.clone());

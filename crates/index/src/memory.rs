@@ -42,6 +42,15 @@ impl Container {
             + (self.values.versions.len() + self.values.extent_keys.len()) * KEY_BYTES
             + self.values.version_memory_bytes
     }
+
+    /// Returns the part of [`Self::estimate_memory_bytes`] that records the end of values and extents.
+    pub fn estimate_deletion_bytes(&self) -> usize {
+        self.expiries.len() * EXPIRY_BYTES + self.values.tombstone_count * VERSION_BYTES
+    }
+
+    pub fn has_many_deletions(&self) -> bool {
+        self.estimate_deletion_bytes() >= CONTAINER_BYTES
+    }
 }
 
 impl Bounds {

@@ -54,6 +54,9 @@ pub struct ValueTable {
     pub version_count: u64,
     #[serde(skip)]
     pub version_memory_bytes: usize,
+    /// The count of the versions without a value.
+    #[serde(skip)]
+    pub tombstone_count: usize,
 }
 
 /// Returns the lowest key of `object` with a dkey of at least `dkey`.

@@ -70,6 +70,7 @@ impl Container {
         let versions = self.values.versions.entry(key.clone()).or_insert_with(|| VecDeque::with_capacity(1));
         let index = versions.partition_point(|version| version.epoch < epoch);
         self.values.version_memory_bytes += version.estimate_memory_bytes(key);
+        self.values.tombstone_count += usize::from(version.value.is_none());
         versions.insert(index, version);
         self.values.version_count += 1;
         self.expiries
@@ -131,6 +132,7 @@ impl Container {
             self.expiries.remove(&expiry);
         }
         self.values.version_memory_bytes -= versions[index].estimate_memory_bytes(key);
+        self.values.tombstone_count -= usize::from(versions[index].value.is_none());
         let removed = versions.remove(index);
         self.values.version_count -= 1;
         self.expiries.extend(make_version_expiry(key, versions, index));

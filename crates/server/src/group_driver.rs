@@ -11,8 +11,8 @@ use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
 use epochstore_pool::REPEATED_MESSAGE_BYTES_MAX;
 use epochstore_protocol::{
-    Error, GroupId, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry, ServerId,
-    ServerInstance, ServerState, Threshold, UsageLevel, define_threshold, encode,
+    Error, GroupId, GroupReply, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry,
+    ServerId, ServerInstance, ServerState, Threshold, UsageLevel, define_threshold, encode,
 };
 use epochstore_transport::{Connector, Responder};
 use foldhash::HashMap;
@@ -314,7 +314,7 @@ impl GroupDriver {
         match action {
             Action::Reply { token, result } => {
                 if let Some((responder, rollback)) = self.responders.remove(&token) {
-                    if let (Some(record), Ok(epochstore_protocol::GroupReply::Epoch(epoch))) = (rollback, &result) {
+                    if let (Some(record), Ok(GroupReply::Epoch(epoch))) = (rollback, &result) {
                         record.write_to_log(*epoch);
                     }
                     responder.send(result.map(Response::Group));

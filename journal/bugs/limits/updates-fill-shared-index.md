@@ -17,9 +17,10 @@ removal of a tree. A share of half of the group's index: it refuses a small cont
 **Cost.** Above its share, a container's rollbacks and splitting punches can fail. In a pool that fragments have almost filled, its writes end when
 about six times the size of the logs is left.
 
-**Open.** A deletion is never refused, and adds a tombstone or an expiry per entry. While a snapshot keeps those entries, that can take the usage from three
-quarters to beyond the limit (case `snapshot_deletions_fill_shared_index`). Charging each entry for its deletion in advance would close that, but by
-calculation lowers the documented three quarters to under a half for small values. It was not built.
+**Deletions** are never refused, and add a tombstone or an expiry per entry. While a snapshot kept those entries, that took the usage from three quarters to
+149%, and stopped the other containers. Admission now ignores what such records of containers with a share add beyond three quarters. The worst usage stays
+the same: the admitted entries, and the records of their deletion. Charging each entry for its deletion in advance was rejected, because by calculation it
+lowers the documented three quarters to under a half for small values.
 
-**Tests.** The cases `rollbacks_fill_shared_index`, `value_updates_fill_shared_index`, `punches_fill_shared_index` and `values_fill_shared_log`;
+**Tests.** The cases `rollbacks_fill_shared_index`, `value_updates_fill_shared_index`, `punches_fill_shared_index`, `snapshot_deletions_fill_shared_index` and `values_fill_shared_log`;
 `above_its_share_a_container_changes_only_what_adds_no_index` and `scarce_log_space_of_any_replica_refuses_only_a_container_with_a_quota_above_its_share`.

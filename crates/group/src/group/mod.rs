@@ -10,6 +10,7 @@ mod requests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use epochstore_index::GroupIndex;
 use epochstore_protocol::{
     AcceptedLoss, ConfigurationId, ContainerId, Epoch, GroupConfiguration, GroupId, MapVersion, PARITY_COUNT_MIN,
     ReplicaKey, ServerInstance, UsageReport,
@@ -113,6 +114,13 @@ impl Group {
     pub fn estimate_memory_bytes(&self) -> u64 {
         let leader_bytes = self.get_leader().map_or(0, Leader::estimate_memory_bytes);
         self.replicas.values().map(|replica| replica.state.estimate_memory_bytes()).fold(leader_bytes, u64::max)
+    }
+
+    /// Returns the memory that records the deletions of the containers with a share, in the replica that has most.
+    pub fn sum_deletion_bytes(&self, context: &Context) -> u64 {
+        let sum_bytes = |index: &GroupIndex| index.sum_deletion_bytes(|container| context.has_share(container));
+        let leader_bytes = self.get_leader().map_or(0, |leader| sum_bytes(leader.get_index()));
+        self.replicas.values().map(|replica| sum_bytes(&replica.state.index)).fold(leader_bytes, usize::max) as u64
     }
 
     pub fn get_inline_bytes(&self) -> u64 {

@@ -11,7 +11,6 @@ use epochstore_protocol::{
 };
 
 use super::Leader;
-use super::shares::has_share;
 use crate::context::Context;
 
 /// Upper bound of the key and value bytes of a commit that counts as a small record.
@@ -99,6 +98,10 @@ impl Leader {
         self.replica.state.estimate_memory_bytes()
     }
 
+    pub fn get_index(&self) -> &GroupIndex {
+        &self.replica.state.index
+    }
+
     pub fn get_inline_bytes(&self) -> usize {
         self.replica.state.index.get_inline_bytes()
     }
@@ -134,7 +137,7 @@ impl Leader {
         context: &mut Context,
     ) -> Result<()> {
         let (container, index) = (update.get_container(), &self.replica.state.index);
-        if !has_share(container, context) {
+        if !context.has_share(container) {
             return Ok(());
         }
         let used_bytes = index.get_container_memory_bytes(container) as u64;

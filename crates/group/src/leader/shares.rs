@@ -23,11 +23,6 @@ pub(super) struct Share {
     pub update_bytes: u64,
 }
 
-/// Returns whether `container` has a quota, and the pool has another container.
-pub(super) fn has_share(container: ContainerId, context: &Context) -> bool {
-    context.catalog.quotas.contains_key(&container) && context.catalog.containers.len() > 1
-}
-
 fn count_server_replicas(context: &Context) -> u64 {
     (INDEX_REPLICA_COUNT * context.get_group_count()).div_ceil(context.get_server_count().max(1)).max(1) as u64
 }
@@ -62,7 +57,7 @@ impl Leader {
     /// every group. The parts of the server's groups add up to the first value: half by size, and half equally.
     pub(super) fn compute_growth_limits(&self, container: ContainerId, context: &Context) -> (u64, u64) {
         let memory = &context.options.memory;
-        let (server_bytes, share_bytes) = match has_share(container, context) {
+        let (server_bytes, share_bytes) = match context.has_share(container) {
             true => {
                 let used_bytes = self.replica.state.index.get_container_memory_bytes(container) as u64;
                 let share = compute_share(Resource::IndexMemory, context);
