@@ -60,3 +60,5 @@ racks and without these hedges. Its times are therefore **no measure of the link
 | equal racks, the same | 18.1; 1.13 | 13.6; 1.15 |
 
 Equal racks thus fetch about 2% more. Where processors are the limit, hedges cost time as well: a backlog does not show that the readers' host is saturated.
+
+On separate machines these hedges did not end by themselves, and doubled a restart's bytes. They now have [a bound](restart-overload.md).
