@@ -12,5 +12,4 @@
 
 **Cost.** After a return or a failover, the fragments that writers have moved in the affected groups are copied too. These moves yield to clients.
 
-**Tests.** The case `reintegration_leaves_server_empty`, and `only_a_return_or_a_reintegration_reassigns_a_slot`. The simulator again requires that no stripe stays on a substitute
-beside a member with room, unless its writer has moved a fragment.
+**Tests.** The case `reintegration_leaves_server_empty`, and `only_a_return_or_a_reintegration_reassigns_a_slot`.

@@ -37,7 +37,7 @@ pub(super) fn count_repairs(world: &World, group: GroupId, is_counted: impl Fn(&
     let stripes = cluster.get_recorded_view(group).map(list_stripes).unwrap_or_default();
     stripes
         .iter()
-        .map(|(_, stripe)| plan_repair(&cluster.placement, group, SubstitutePolicy::Vacate, stripe, &[]))
+        .map(|(_, stripe)| plan_repair(&cluster.placement, group, SubstitutePolicy::Keep, stripe, &[]))
         .filter(is_counted)
         .count()
 }
@@ -93,11 +93,8 @@ pub(super) fn verify_convergence(world: &World) -> Result<(), String> {
         if !world.parameters.has_clock_skew && highest_time > cluster.get_unix_time() + TIME_LEAD_MAX {
             return Err(format!("a wrong wall clock has moved group {group} to time {highest_time:?}"));
         }
-        // Only a stripe whose writer has moved a fragment may keep one that a regular member could take.
-        let is_misplaced = |(_, stripe): &(_, StripeLocation)| {
-            let is_moved = world.observer.borrow().has_moved_fragment(stripe.id);
-            let policy = if is_moved { SubstitutePolicy::Keep } else { SubstitutePolicy::Vacate };
-            plan_repair(&cluster.placement, group, policy, stripe, &[]) != RepairPlan::Healthy
+        let is_misplaced = |(_, stripe): &(_, _)| {
+            plan_repair(&cluster.placement, group, SubstitutePolicy::Keep, stripe, &[]) != RepairPlan::Healthy
         };
         if let Some(stripe) = list_stripes(view).into_iter().find(is_misplaced) {
             return Err(format!("{stripe:?} is not on the members of group {group}"));

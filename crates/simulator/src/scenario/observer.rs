@@ -45,7 +45,6 @@ pub(super) struct Observer {
     /// The further destinations under one map.
     substitutions: BTreeSet<(FragmentId, ServerId)>,
     committed_stripes: BTreeSet<StripeId>,
-    moved_stripes: BTreeSet<StripeId>,
     /// A checksum of all requests, with their senders, payloads and times.
     pub trace_checksum: u32,
 }
@@ -77,11 +76,6 @@ impl Observer {
             }
             _ => {}
         }
-    }
-
-    /// Returns whether the writer of `stripe` has sent a commit with an overdue fragment on a second server.
-    pub fn has_moved_fragment(&self, stripe: StripeId) -> bool {
-        self.moved_stripes.contains(&stripe)
     }
 
     /// Notes the `server` to which `request` goes.
@@ -158,7 +152,6 @@ impl Observer {
         for stripe in commit.parts.iter().flat_map(|part| &part.stripes) {
             for (index, receipt) in (0..).zip(&stripe.receipts) {
                 if self.substitutions.contains(&(FragmentId { stripe: stripe.id, index }, receipt.server)) {
-                    self.moved_stripes.insert(stripe.id);
                     world.count_event("overdue fragment committed on a second server");
                 }
             }
