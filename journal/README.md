@@ -86,6 +86,8 @@ current ones.
 - [collective-get](collective-get.md): which rank fetches a piece, and an exchange without rounds.
 - [degraded-restart](degraded-restart.md): hedges at a restart's start, and stripes with a lost fragment.
 - [checkpoint-read-ahead](checkpoint-read-ahead.md): one window for all selections, and what it may evict.
+- [one-timeout-rule](one-timeout-rule.md): one timer decides when a call fails, and a sweep of late and starved hosts.
+- [restart-overload](restart-overload.md): where the bytes of a large restart go, and what a starved machine still does.
 
 ## Groups and the index
 
@@ -97,6 +99,7 @@ current ones.
 - [version-index](version-index.md): lookups whose cost does not depend on hidden versions.
 - [index-size](index-size.md): the memory and the stalls of a hundred retained checkpoints, and the archive of packed sections.
 - [admission-control](admission-control.md): refusing commits by index memory and log space.
+- [origins](origins.md): two failures, a drain or a restart copy no index before the group serves.
 
 ## The pool
 

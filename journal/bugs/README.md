@@ -4,6 +4,9 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 ## backups
 
+- [archive-version](backups/archive-version.md): Release 0.6.0 imported archives that it could not read.
+- [backup-exhausts-snapshots](backups/backup-exhausts-snapshots.md): A read-only backup failed above 455 checkpoints.
+- [concurrent-restores](backups/concurrent-restores.md): Concurrent restores failed each other.
 - [crossing-boxes](backups/crossing-boxes.md): A backup of crossing boxes could not be restored.
 - [damaged-small-files](backups/damaged-small-files.md): One damaged file blocked all backups of a directory.
 - [foreign-files](backups/foreign-files.md): Exports and pruning deleted users' files.
@@ -11,13 +14,16 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [misreported-backups](backups/misreported-backups.md): Backups stored or reported stale values.
 - [prune-keeps-damaged-backup](backups/prune-keeps-damaged-backup.md): Pruning kept only a damaged backup.
 - [refused-archives](backups/refused-archives.md): Exports failed on ordinary file systems, and lost their source.
+- [repeated-transfers](backups/repeated-transfers.md): Late and repeated parts of transfers failed, copied twice or kept their source.
 - [unsynced-archives](backups/unsynced-archives.md): Archives were reported or relied on before they were durable.
 
 ## checkpoints
 
 - [abort-starved-by-rollbacks](checkpoints/abort-starved-by-rollbacks.md): Repeated rollbacks kept an abort from returning.
 - [attempt-deletion-destroys-next-array](checkpoints/attempt-deletion-destroys-next-array.md): The deletion of an attempt removed the next attempt's arrays.
+- [cancelled-put-of-other-copy](checkpoints/cancelled-put-of-other-copy.md): A commit succeeded without a cancelled put.
 - [checkpoint-retains-next-attempt](checkpoints/checkpoint-retains-next-attempt.md): A checkpoint kept the data of the next attempt.
+- [commit-memory](checkpoints/commit-memory.md): A commit's memory followed its writers' metadata.
 - [conditional-checkpoint-changes](checkpoints/conditional-checkpoint-changes.md): Pins, deletions and retention acted on an old listing.
 - [coverage-comparison](checkpoints/coverage-comparison.md): A commit was compared with the wrong checkpoints.
 - [delayed-import-pin](checkpoints/delayed-import-pin.md): A delayed import pinned its checkpoint again.
@@ -62,6 +68,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [file-reservation-after-rollback](files/file-reservation-after-rollback.md): Writes after a rollback lay outside the file.
 - [interrupted-write-keeps-time](files/interrupted-write-keeps-time.md): An interrupted large write changed a file without its modification time.
 - [killed-writer-keeps-time](files/killed-writer-keeps-time.md): A killed writer's last bytes kept an earlier copy's time.
+- [long-append-starves](files/long-append-starves.md): A long append starved beside short ones.
 - [map-during-file-move](files/map-during-file-move.md): A start could prefer the pool service's old directory.
 - [modification-time-order](files/modification-time-order.md): Modification times did not follow the order of commits.
 - [modification-times](files/modification-times.md): Modification times were replaced.
@@ -74,6 +81,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 ## fsspec
 
+- [exhausted-iterator](fsspec/exhausted-iterator.md): A copy from an iterator of paths found no source.
 - [fsspec-block-cache-update](fsspec/fsspec-block-cache-update.md): `blockcache::` raised `AttributeError` for mode `r+b`.
 - [fsspec-cached-append](fsspec/fsspec-cached-append.md): Modes `a` and `r+` through an fsspec cache erased other writers' appends.
 - [fsspec-cached-exclusive-creation](fsspec/fsspec-cached-exclusive-creation.md): Mode `x` through an fsspec cache replaced a file.
@@ -121,6 +129,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [repeated-step-continues-other-branch](incremental/repeated-step-continues-other-branch.md): A repeated step continued from an abandoned branch.
 - [retention-setting-hides-array](incremental/retention-setting-hides-array.md): A backup omits an array named `incremental/...` after `set_retention` (open).
 - [rollback-leaks-incremental-arrays](incremental/rollback-leaks-incremental-arrays.md): A restored incremental array outlives its checkpoints (open).
+- [uncounted-rewrite](incremental/uncounted-rewrite.md): Without a writer count, a rewritten incremental variable was refused.
 - [unknown-commit-after-restart-is-refused](incremental/unknown-commit-after-restart-is-refused.md): A restarted job cannot continue from a first commit with an unknown outcome.
 - [unknown-commit-refuses-next-step](incremental/unknown-commit-refuses-next-step.md): The step after a commit with an unknown outcome was refused.
 - [upgraded-run-refuses-first-step](incremental/upgraded-run-refuses-first-step.md): A run that 0.4.0 began could not repeat its first step.
@@ -138,24 +147,29 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [oversized-write-ends-window](limits/oversized-write-ends-window.md): A write that could not fit its quota ended the history window.
 - [overwritten-column](limits/overwritten-column.md): Aggregation of a half-overwritten narrow array aborted servers.
 - [overwritten-region-fills-quota](limits/overwritten-region-fills-quota.md): Old versions of an often overwritten region filled a quota.
+- [postponed-rewrites-exhaust-space](limits/postponed-rewrites-exhaust-space.md): Postponed rewrites exhausted a quota or a small holder.
 - [quota-own-intents](limits/quota-own-intents.md): A quota counted a write against itself.
+- [read-cache-ignores-memory](limits/read-cache-ignores-memory.md): The capacity of a read cache ignored the server's memory.
 - [refused-writes-fill-pool](limits/refused-writes-fill-pool.md): Writes beyond a quota filled the pool.
 - [rollback-copies-index](limits/rollback-copies-index.md): A rollback doubled the index memory.
 - [snapshots-stop-other-containers](limits/snapshots-stop-other-containers.md): One container's snapshots stopped the others.
 - [stale-quota-usage](limits/stale-quota-usage.md): A quota refused a write that fitted after a small deletion.
+- [thread-limit-panic](limits/thread-limit-panic.md): A transfer panicked at the thread limit.
+- [updates-fill-shared-index](limits/updates-fill-shared-index.md): A container with a quota exhausted the index memory or the log space with other updates.
 - [values-fill-shared-index](limits/values-fill-shared-index.md): A container with a quota exhausted the index memory.
 
 ## mount
 
+- [child-consumes-lost-write](mount/child-consumes-lost-write.md): A child's exit counted as the report of a lost write.
 - [failed-change-follows-later-call](mount/failed-change-follows-later-call.md): A failed change took effect after the program had checked it.
 - [local-locks-on-two-mounts](mount/local-locks-on-two-mounts.md): Two mounts granted one exclusive lock.
 - [mount-call-identity](mount/mount-call-identity.md): The mount took a request for a part of another call.
 - [mount-core-signal](mount/mount-core-signal.md): SIGQUIT or SIGABRT left a mount's process unkillable.
 - [mount-deadlocks](mount/mount-deadlocks.md): The mount waited for itself.
+- [mount-exit](mount/mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
 - [mount-exit-modification-time](mount/mount-exit-modification-time.md): Writes during a mount's exit kept the old modification time.
 - [mount-exit-short-count](mount/mount-exit-short-count.md): When a mount ends, a stored write can return a short count.
 - [mount-exit-truncates-files](mount/mount-exit-truncates-files.md): An exiting mount refused writes but still truncated files.
-- [mount-exit](mount/mount-exit.md): The mount outlasted SIGTERM and SIGKILL while it waited for its own request.
 - [mount-forced-unmount](mount/mount-forced-unmount.md): A forced unmount stored a part of a write twice.
 - [mount-handled-signals](mount/mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
 - [mount-interrupted-change](mount/mount-interrupted-change.md): A change took effect after `EINTR` (K20).
@@ -163,6 +177,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [mount-lookup-history](mount/mount-lookup-history.md): A thread's lookup history outlived its call.
 - [mount-mapping-error](mount/mount-mapping-error.md): Another process took a mapping's error.
 - [mount-opens](mount/mount-opens.md): Opens on a mount raced with removals.
+- [mount-path-descriptor](mount/mount-path-descriptor.md): An `O_PATH` descriptor could not be reopened after another host's rename.
 - [mount-permissions](mount/mount-permissions.md): Permissions were decided from cached attributes.
 - [mount-read-reclaimed-epoch](mount/mount-read-reclaimed-epoch.md): A read on a mount that outlasted the history window was torn.
 - [mount-rename-below-moved-directory](mount/mount-rename-below-moved-directory.md): A rename below a moved directory always failed.
@@ -172,6 +187,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [mount-size-after-rename](mount/mount-size-after-rename.md): The mount could not lower the kernel's size of a renamed file.
 - [mount-torn-read](mount/mount-torn-read.md): A long read on a mount mixed two writes.
 - [mount-truncation-set-id-bits](mount/mount-truncation-set-id-bits.md): A truncation kept set-ID bits that another host had set.
+- [mount-two-moved-directories](mount/mount-two-moved-directories.md): A rename failed after another host had moved both of its directories.
 - [mount-unidentified-append](mount/mount-unidentified-append.md): Another host's append could fall inside an unidentified one.
 - [mount-untraceable-callers](mount/mount-untraceable-callers.md): The mount refused or ignored valid calls of untraceable callers.
 - [permissions-in-other-pid-namespace](mount/permissions-in-other-pid-namespace.md): A caller in another PID namespace kept a removed permission.
@@ -181,6 +197,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [write-back-lost-writes](mount/write-back-lost-writes.md): A sync, a directory's rename and the exit succeeded after a lost write.
 - [write-back-old-time](mount/write-back-old-time.md): `stat` showed the old time after a queued write.
 - [write-back-reader-failure](mount/write-back-reader-failure.md): Readers got a queued write's failure.
+- [write-back-repeats-write](mount/write-back-repeats-write.md): A queued write was stored a second time, at a later offset.
 - [write-back-stale-cache](mount/write-back-stale-cache.md): Cached bytes never expired.
 - [write-back-torn-write](mount/write-back-torn-write.md): A queued write of 1 MiB was torn.
 
@@ -212,23 +229,31 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 ## network
 
 - [bounded-backoff](network/bounded-backoff.md): Retransmissions kept an overloaded machine collapsed.
+- [cached-location-waits](network/cached-location-waits.md): A reader waited for down holders whose fragments had moved.
 - [client-hangs](network/client-hangs.md): Two hangs in the Rust API.
 - [client-link-fault](network/client-link-fault.md): One broken link between a client and a server failed the client's calls.
-- [client-mtu-fault-to-two-servers](network/client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
 - [client-mtu-fault](network/client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
+- [client-mtu-fault-to-two-servers](network/client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
 - [congested-host](network/congested-host.md): Hundreds of writers behind one slow link timed out.
 - [extended-timeouts](network/extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
+- [held-servers-block-verdicts](network/held-servers-block-verdicts.md): Late servers blocked the verdicts on lossy ones.
 - [late-answer-hidden](network/late-answer-hidden.md): A later request hid a late answer.
 - [late-contact](network/late-contact.md): A contact that answered only polls failed a flush.
 - [late-down-holders](network/late-down-holders.md): A read gave down holders one second to answer.
+- [late-holder-delays-verification](network/late-holder-delays-verification.md): One late server stalled every commit of an incremental variable.
+- [late-holder-unreadable](network/late-holder-unreadable.md): A read failed if it needed a server that was over 8 s late.
 - [late-map-fetch](network/late-map-fetch.md): A late or idle client never got a map.
 - [late-rack](network/late-rack.md): A rack whose packets are seconds late failed a checkpoint.
+- [late-votes](network/late-votes.md): A commit across groups never finished beside a late index replica.
+- [loss-evicts-readers](network/loss-evicts-readers.md): Packet loss made servers close their readers' connections.
 - [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
 - [partial-link-faults](network/partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [queued-datagrams](network/queued-datagrams.md): A local queue made healthy servers exclude themselves.
+- [restart-decodes-without-bound](network/restart-decodes-without-bound.md): A busy restart decoded around running holders without a bound.
 - [retry-timer](network/retry-timer.md): A long or suspended call failed at its first conflict.
 - [server-mtu-fault](network/server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
 - [silent-rack](network/silent-rack.md): A silent rack failed checkpoints and new clients.
+- [suddenly-late-server](network/suddenly-late-server.md): A suddenly late server stayed down.
 - [wrong-server](network/wrong-server.md): Another process answered in a server's place.
 
 ## objects
@@ -258,16 +283,20 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 - [adjacent-drains-stop-writes](pool/adjacent-drains-stop-writes.md): Draining a disk on consecutive servers stopped all writes.
 - [cancelled-rounds](pool/cancelled-rounds.md): After one stall, no flush got a ticket again.
+- [change-replaces-several-replicas](pool/change-replaces-several-replicas.md): Beside down servers, one change of the table replaced several index replicas.
 - [client-clock-step](pool/client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [copied-configuration-evicts-server](pool/copied-configuration-evicts-server.md): A copied configuration ended a healthy server.
 - [domain-limit-never-falls](pool/domain-limit-never-falls.md): A limit of three members per rack never fell back to two.
+- [drain-ends-three-parity-tolerance](pool/drain-ends-three-parity-tolerance.md): A drain ended the rack tolerance of three parities.
 - [drained-rack-awaits-move](pool/drained-rack-awaits-move.md): `status` announced a move into a drained rack.
+- [election-storm](pool/election-storm.md): The pool service's leadership changed four times per second.
 - [epochs-ahead-of-clocks](pool/epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.
 - [exclusion-after-crash](pool/exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
 - [host-list-domain](pool/host-list-domain.md): A fault domain after a host list applied only to its last entry.
 - [late-pool-updates](pool/late-pool-updates.md): A paused server's late update undid a later one.
 - [late-update-undoes-later-one](pool/late-update-undoes-later-one.md): A timed-out update undid later acknowledged calls.
 - [late-verdicts-beyond-parities](pool/late-verdicts-beyond-parities.md): Late servers were marked down beyond the parities.
+- [light-substitute-fills](pool/light-substitute-fills.md): A light server filled up as the substitute of another.
 - [log-retransmission-pace](pool/log-retransmission-pace.md): A backup caught up at one retransmission per 250 ms.
 - [lost-campaign](pool/lost-campaign.md): A lost election left the pool without a leader for 12 s.
 - [map-without-branch](pool/map-without-branch.md): A relay passed on maps without their branch of the history.
@@ -275,8 +304,11 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [paused-exclusion](pool/paused-exclusion.md): A pause of automatic exclusion began within one fault domain, and could not be ended.
 - [paused-jobs-delay-others](pool/paused-jobs-delay-others.md): A suspended job delayed other clients for a minute.
 - [postponed-snapshot-expiry](pool/postponed-snapshot-expiry.md): A change of the leader gave snapshots their elapsed lifetime back.
+- [reintegration-moves-nothing](pool/reintegration-moves-nothing.md): A reintegrated server got no fragments back.
 - [renamed-cluster](pool/renamed-cluster.md): `cluster stop` missed the servers of a renamed directory.
+- [restart-under-load](pool/restart-under-load.md): A restart of all servers failed a running job.
 - [restarted-timers](pool/restarted-timers.md): Repeated restarts postponed rebuild, scrub and garbage collection for ever.
+- [rollback-without-audit-record](pool/rollback-without-audit-record.md): A rollback had no audit record.
 - [server-removal](pool/server-removal.md): Accepted changes of the pool map ended a quorum or a tolerance.
 - [status-tolerance](pool/status-tolerance.md): `status` tolerated more failures than the pool did.
 - [substitutes-keep-fragments](pool/substitutes-keep-fragments.md): After a maintenance window or a slow server, data no longer returned to its racks.
@@ -290,6 +322,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [block-identity](python/block-identity.md): A `with` block was identified only by its thread.
 - [deleted-container-as-missing-key](python/deleted-container-as-missing-key.md): Python's mappings reported a deleted container as a missing key.
 - [embedded-python-signals](python/embedded-python-signals.md): Ctrl-C did not interrupt an interpreter embedded in a second thread.
+- [misclassified-call-failures](python/misclassified-call-failures.md): Failed calls were classified by their exception's class alone.
 - [python-blocked-threads](python/python-blocked-threads.md): Blocked Python threads starved the client's own threads.
 - [python-blocks-of-threads](python/python-blocks-of-threads.md): One thread's `with` block changed the calls of others.
 - [python-error-read-as-absence](python/python-error-read-as-absence.md): Python mappings took failures for missing items.
@@ -299,6 +332,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 ## recovery
 
+- [abandoned-images](recovery/abandoned-images.md): Each interrupted failover kept a copy of the index.
 - [accepted-loss-chooses-superseded-log](recovery/accepted-loss-chooses-superseded-log.md): An accepted loss chose a superseded index log.
 - [accepted-loss-keeps-snapshots](recovery/accepted-loss-keeps-snapshots.md): Snapshots returned older values after an accepted loss.
 - [accepted-loss-running-clients](recovery/accepted-loss-running-clients.md): Clients that ran across an accepted loss got or committed older values.
@@ -319,7 +353,9 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [handles-after-restore](recovery/handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
 - [large-index-blocks-network-thread](recovery/large-index-blocks-network-thread.md): A large index got healthy servers marked down, and a restart never ended.
 - [last-index-replica](recovery/last-index-replica.md): A group with fewer than two logs stopped the pool for good.
+- [late-recovery-request](recovery/late-recovery-request.md): A `pool recover` request ran after its command had ended.
 - [missing-run-marker](recovery/missing-run-marker.md): A start on full file systems hid a later restore.
+- [newer-catalog-version](recovery/newer-catalog-version.md): Old voters started beside a newer catalog, whose server then exited.
 - [old-index-replicas](recovery/old-index-replicas.md): Old index replicas rolled a group back.
 - [old-voters](recovery/old-voters.md): Old voters started a pool service.
 - [powered-off-voters](recovery/powered-off-voters.md): `pool recover` left the pool stopped if the lost hosts were powered off.
@@ -335,6 +371,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [silent-loss-in-recovery](recovery/silent-loss-in-recovery.md): `pool recover` lost changes silently.
 - [slow-replica-adoption](recovery/slow-replica-adoption.md): After a restart of the pool, groups waited for a slow replica.
 - [split-after-recovery](recovery/split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
+- [stopped-drained-servers](recovery/stopped-drained-servers.md): Stopped drained servers count towards the limit of down servers (open).
 - [three-replicas-beside-witness](recovery/three-replicas-beside-witness.md): Three lost disks beside a witness lose a group's index, which is open.
 - [traceless-recovery](recovery/traceless-recovery.md): `pool recover` undoes a change of which no server has a trace (external).
 
@@ -362,6 +399,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [compaction-spare-segment](storage/compaction-spare-segment.md): Compaction filled the spare segment.
 - [corruption-alert](storage/corruption-alert.md): The corruption alert named the wrong server.
 - [damaged-log-tail](storage/damaged-log-tail.md): Damage to the end of a log rolled back acknowledged writes.
+- [damaged-owner-files](storage/damaged-owner-files.md): A server exited at every start after damage to its small files.
 - [directory-owner](storage/directory-owner.md): Servers used and erased directories that were not theirs.
 - [duplicate-fragments](storage/duplicate-fragments.md): A disk that returned left two copies of its fragments.
 - [failed-disk-fills-server](storage/failed-disk-fills-server.md): One failed disk stopped all writes, and a full server stopped rebuild.
@@ -414,6 +452,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [netcdf-stale-descriptions](xarray/netcdf-stale-descriptions.md): A NetCDF manifest was trusted too much, and an export record too little.
 - [netcdf-terminated-export](xarray/netcdf-terminated-export.md): A terminated NetCDF export left its partial file.
 - [shared-dask-keys](xarray/shared-dask-keys.md): Different datasets shared their Dask tasks.
+- [stale-group-consolidation](xarray/stale-group-consolidation.md): A variable that was added to a nested group stayed invisible.
 - [xarray-append-consolidation](xarray/xarray-append-consolidation.md): A failed xarray append had stored its records, and its repetition duplicated them.
 - [xarray-assignments-starved-append](xarray/xarray-assignments-starved-append.md): Assignments starved an xarray append.
 - [xarray-character-variable](xarray/xarray-character-variable.md): A run with an `S1` variable did not open in xarray.
