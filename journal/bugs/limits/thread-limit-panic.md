@@ -10,4 +10,4 @@
 
 **Cost.** One thread's start per 4 MiB of an archive.
 
-**Test.** `thread_limit_panics_export`.
+**Test.** `thread_limit_panics_export`. At first it accepted any error, and ended at a permission error of its own directory. It now requires an export and an import.
