@@ -18,6 +18,8 @@ class Attachment:
     handle: bytes
     # The last attempt of the checkpoint's run that this process has begun since.
     attempt_id: int | None = None
+    # Whether the commit of such an attempt has started.
+    has_started_commit: bool = False
     # Whether such an attempt has committed.
     is_continued: bool = False
 
@@ -36,6 +38,19 @@ def record_attachment(identity: Identity, handle: bytes) -> None:
     attachment = Attachment(handle)
     if _attachments.setdefault(identity, attachment) is not None:
         _attachments[identity] = attachment
+
+
+def record_read(identity: Identity) -> None:
+    """Record a read through an attached copy. After the start of a commit, that is a new use."""
+    if (attachment := _attachments.get(identity)) is not None and attachment.has_started_commit:
+        _attachments[identity] = Attachment(attachment.handle)
+
+
+def record_commit_start(attempt_id: int) -> None:
+    """Make later reads count as uses after the attempt."""
+    for attachment in _list_attachments():
+        if attachment.attempt_id == attempt_id:
+            attachment.has_started_commit = True
 
 
 def record_commit(attempt_id: int) -> None:

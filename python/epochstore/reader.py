@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from epochstore import _native
-from epochstore._attachments import record_attachment, record_open
+from epochstore._attachments import record_attachment, record_open, record_read
 from epochstore._indexing import (
     BoxSelection,
     Hyperslab,
@@ -68,6 +68,8 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     _get_error: Error | None = None
     # Another handle whose lease protects this checkpoint, and which must not be collected earlier.
     _shared_lease: Checkpoint | None = None
+    # Whether this handle comes from a pickle or a fork, and not from a run of this process.
+    _is_copy = False
 
     def __init__(self, pool: Pool, native: _native.Reader) -> None:
         self.pool = pool
@@ -90,7 +92,9 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
 
     def protect(self) -> Checkpoint:
         """Return a handle that keeps this checkpoint from retention by itself, or raise `NoSpaceError`."""
-        return Checkpoint(self.pool, self._get_native().protect())
+        protected = Checkpoint(self.pool, self._get_native().protect())
+        protected._is_copy = self._is_copy
+        return protected
 
     def close(self) -> None:
         """Wait for the non-blocking gets, and end the protection from retention.
@@ -167,7 +171,12 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return self.pool._get_native().attach_reader(self._handle)
 
     def _record_use(self) -> None:
+        self._is_copy = True
         record_attachment((self.id, self.step, self.epoch), self._handle)
+
+    def _record_read(self) -> None:
+        if self._is_copy:
+            record_read((self.id, self.step, self.epoch))
 
     def _load_variable_names(self) -> dict[str, None]:
         if self._variable_names is None:
@@ -179,6 +188,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
             raise self._get_error
 
     def _get_attributes(self, variable_name: str | None) -> dict[str, Any]:
+        self._record_read()
         if self._attributes is None:
             attributes: dict[str | None, dict[str, Any]] = {}
             for owner, name, value in self._get_native().list_attributes():
@@ -278,6 +288,10 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
 
     def __dask_tokenize__(self) -> tuple[object, str]:
         return self.checkpoint.__dask_tokenize__(), self.name
+
+    def _get_native(self) -> _native.VariableReader:
+        self.checkpoint._record_read()
+        return super()._get_native()
 
     def _attach_native(self) -> _native.VariableReader:
         self._is_copy = True

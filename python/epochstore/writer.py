@@ -27,7 +27,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from epochstore import _native
 from epochstore._arguments import check_integer, check_shape, convert_seconds
-from epochstore._attachments import record_commit
+from epochstore._attachments import record_commit, record_commit_start
 from epochstore._conversion import convert_values
 from epochstore._indexing import (
     BoxSelection,
@@ -94,6 +94,7 @@ class PendingCommit:
         self._process_id = os.getpid()
         get_process_state().register_exit_handler()
         start_commit()
+        record_commit_start(writer.get_id())
         if multiprocessing.util.is_exiting():
             # The exit handler may already have run.
             get_process_state().finish_commits()

@@ -18,8 +18,11 @@ A forked child inherited those exemptions, and so continued from the latest chec
 A pool's worker that continued one pickled checkpoint per task, each through a new run handle, counted all of them, and its second commit failed. Now a use after a commit of the
 process to that run replaces the uses before the attempt. Forgetting them at the commit itself would let a further handle continue from the latest checkpoint unnoticed.
 
+A model's test of that fix found a wrong result: only the first use of a copy was recorded. A worker that read a copy again after its commit, and also a new copy of another
+checkpoint, silently continued from the latter. Every read through a copy after the start of the commit now counts, for one dictionary lookup.
+
 A process that gets the values by other means, such as a broadcast of arrays, cannot learn of the restart. It must name the base.
 
 **Tests.** Cases `mpi_open_on_other_root_loses_position`, `unpickled_restart_loses_position`, `mpi_changed_root_keeps_position`, `mpi_changed_root_skips_deleted_position`,
-`mpi_changed_root_ignores_aborted_attempt`, `forked_worker_ignores_pickled_restart` and `worker_reuses_pickled_restart`;
+`mpi_changed_root_ignores_aborted_attempt`, `forked_worker_ignores_pickled_restart`, `worker_reuses_pickled_restart` and `worker_rereads_kept_pickled_restart`;
 `test_only_a_commit_ends_the_use_of_a_pickled_checkpoint`.
