@@ -43,3 +43,6 @@ That is not confirmed, and no fix was tried.
 With the leader and two more voters late, of 24 servers, the slowest step took 23 to 25 s at 1.3 s, before and after. At 2 s it failed before, and now takes 32 to 33 s. At 3 s it still fails.
 An entry takes about two round trips, probably because openraft has one append in flight per voter, and beyond its lease of 3.5 s a leader accepts none. Omitting the confirmation before a verdict on lateness saved about 1 s.
 Pipelined appends were not tried. The test is `three_late_voters_fail_no_call`.
+
+**Questions for many machines.** What loads the server machines after such a restart, and which step of a failover waits? Does the job survive with the fixes?
+One host cannot show it: it loses no packets, and its ranks take the servers' cores.
