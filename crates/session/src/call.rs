@@ -297,6 +297,15 @@ impl Session {
             call.check_timeout(self)?;
         };
         self.shared.waits.record_wait(call.instance.server, start_time);
+        let record_reply = |reason| {
+            let timeout = self.shared.options.timeout;
+            self.shared.watchdog.update_pool_start(|start, now| start.record_group_reply(now, timeout, group, reason));
+        };
+        match &reply {
+            Ok(_) => record_reply(None),
+            Err(Error::GroupNotReady { reason, .. }) => record_reply(Some(reason)),
+            Err(_) => {}
+        }
         Ok(reply.and_then(|reply| match reply.response {
             Response::Group(reply) => {
                 if let GroupReply::Epoch(epoch) | GroupReply::Read { epoch, .. } = &reply {

@@ -34,6 +34,7 @@ mod maps;
 mod memory;
 mod memory_limits;
 mod options;
+mod pool_start;
 mod read;
 mod report;
 mod retry;

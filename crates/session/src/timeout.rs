@@ -5,6 +5,8 @@
 //! *Queue time* is the active time in which some request of the session waited, and then made progress. A saturated link
 //! loses packets at random, so of 100,000 connections a few stay silent for far longer than the others. Silence during queue
 //! time is therefore no evidence. A failed server or group causes no queue time.
+//!
+//! Nor is a wait evidence while restarted servers advance towards service. See [`crate::pool_start`].
 
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 pub(crate) const QUEUE_WAIT_MIN: Duration = Duration::from_secs(1);
 /// The queue time that one wait may deduct is at most this many timeouts, because other operations can keep a session in
 /// queues while this one waits for a failed server.
-const DEDUCTED_TIMEOUT_COUNT_MAX: u32 = 3;
+pub(crate) const DEDUCTED_TIMEOUT_COUNT_MAX: u32 = 3;
 
 /// Returns by how much a wait of `wait_duration` increases the queue time, if the previous one ended `gap` earlier.
 pub(crate) fn compute_added_queue_time(wait_duration: Duration, gap: Duration) -> Duration {
@@ -31,6 +33,8 @@ pub struct SessionTimes {
     pub queue_time: Duration,
     /// The `active_time` at which any request last advanced.
     pub progress_time: Duration,
+    /// The `active_time` at which a start of servers last advanced.
+    pub pool_start_time: Duration,
 }
 
 /// Decides when one wait has used up its timeout. After progress, its owner starts a new one.
@@ -73,8 +77,11 @@ impl ProgressTimer {
 
     /// Returns the queue time that does not count towards the timeout.
     pub fn get_deducted_duration(&self, now: SessionTimes) -> Duration {
-        let limit = self.timeout.saturating_mul(DEDUCTED_TIMEOUT_COUNT_MAX);
-        now.queue_time.saturating_sub(self.counted_queue_time).min(limit)
+        now.queue_time.saturating_sub(self.counted_queue_time).min(self.get_deduction_max())
+    }
+
+    fn get_deduction_max(&self) -> Duration {
+        self.timeout.saturating_mul(DEDUCTED_TIMEOUT_COUNT_MAX)
     }
 
     /// Returns how much of the timeout is used up. `silence` is the time since the awaited work last showed that it advances:
@@ -82,7 +89,10 @@ impl ProgressTimer {
     pub fn get_used_duration(&self, now: SessionTimes, silence: Duration) -> Duration {
         let wait_duration = self.get_wait_duration(now);
         let stall_duration = wait_duration.min(now.active_time.saturating_sub(now.progress_time));
-        stall_duration.max(wait_duration.min(silence).saturating_sub(self.get_deducted_duration(now)))
+        let used_duration =
+            stall_duration.max(wait_duration.min(silence).saturating_sub(self.get_deducted_duration(now)));
+        let start_duration = now.pool_start_time.saturating_sub(self.start_time).min(self.get_deduction_max());
+        used_duration.min(wait_duration.saturating_sub(start_duration))
     }
 
     /// Returns whether the wait must end. See [`Self::get_used_duration`].
@@ -99,7 +109,7 @@ mod tests {
 
     fn make_times(active: u64, queue: u64, progress: u64) -> SessionTimes {
         let [active_time, queue_time, progress_time] = [active, queue, progress].map(Duration::from_secs);
-        SessionTimes { active_time, queue_time, progress_time }
+        SessionTimes { active_time, queue_time, progress_time, ..SessionTimes::default() }
     }
 
     /// Returns the second in which the timer expires. `is_refusal` describes a failure in each second.

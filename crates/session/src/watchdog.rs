@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Session;
 use crate::map_check::MapCheck;
+use crate::pool_start::PoolStart;
 use crate::session::Shared;
 use crate::timeout::{ProgressTimer, QUEUE_WAIT_MIN, SessionTimes, compute_added_queue_time};
 
@@ -110,6 +111,9 @@ pub(crate) struct Watchdog {
     lagging_servers: RwLock<LaggingServers>,
     pub map_check: MapCheck,
     queue_milliseconds: AtomicU64,
+    pool_start: Mutex<PoolStart>,
+    /// Its `progress_time`, readable without the lock.
+    pool_start_milliseconds: AtomicU64,
     required_holders: Mutex<Vec<Weak<RequiredHolders>>>,
 }
 
@@ -166,6 +170,13 @@ impl Watchdog {
         }
     }
 
+    /// Calls `update` with the active time.
+    pub fn update_pool_start(&self, update: impl FnOnce(&mut PoolStart, Duration)) {
+        let pool_start = &mut *self.pool_start.lock();
+        update(pool_start, self.get_active_time());
+        self.pool_start_milliseconds.store(pool_start.progress_time.as_millis() as u64, Ordering::Relaxed);
+    }
+
     /// Returns whether any operation is under way.
     pub fn is_active(&self) -> bool {
         self.activity_count.load(Ordering::SeqCst) > 0
@@ -218,11 +229,12 @@ impl Session {
 
     /// Reads the clocks of a [`ProgressTimer`].
     pub fn get_times(&self) -> SessionTimes {
-        let Watchdog { queue_milliseconds, progress_milliseconds, .. } = &self.shared.watchdog;
+        let Watchdog { queue_milliseconds, progress_milliseconds, pool_start_milliseconds, .. } = &self.shared.watchdog;
         SessionTimes {
             active_time: self.get_active_time(),
             queue_time: Duration::from_millis(queue_milliseconds.load(Ordering::Relaxed)),
             progress_time: Duration::from_millis(progress_milliseconds.load(Ordering::Relaxed)),
+            pool_start_time: Duration::from_millis(pool_start_milliseconds.load(Ordering::Relaxed)),
         }
     }
 

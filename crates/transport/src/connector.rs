@@ -5,6 +5,7 @@
 
 mod abandonment;
 mod offer;
+mod redials;
 mod replacement;
 mod requests;
 mod silence;
@@ -32,6 +33,7 @@ use tokio::time::{Instant, timeout};
 
 use self::abandonment::set_reset_on_close;
 pub use self::offer::{PayloadOffer, PayloadTimes};
+use self::redials::Redials;
 use self::requests::{OutstandingRequests, ReplySender};
 use self::simulated::SIMULATED_NETWORK;
 pub(crate) use self::simulated::is_network_simulated;
@@ -102,6 +104,7 @@ struct SiblingState {
     /// The highest stamp in any handshake.
     history: Mutex<Option<HistoryStamp>>,
     tunnel_routes: TunnelRoutes,
+    redials: Redials,
     congestion_time: Mutex<Option<Instant>>,
     retransmission_bounds: RetransmissionBounds,
 }
@@ -113,6 +116,7 @@ impl SiblingState {
             is_credential_verified: AtomicBool::new(false),
             history: Mutex::default(),
             tunnel_routes: TunnelRoutes::default(),
+            redials: Redials::default(),
             congestion_time: Mutex::default(),
             retransmission_bounds: RetransmissionBounds::default(),
         })
@@ -205,6 +209,12 @@ impl Connector {
     /// Lets this connector and its siblings reach a server of `map` through another, if they cannot connect to it.
     pub fn set_tunnel_map(&self, map: Arc<PoolMap>) {
         self.0.dialer.siblings.tunnel_routes.map.send_replace(Some(map));
+    }
+
+    /// Returns whether all recent connects of this connector and its siblings were refused, and none has an open connection.
+    /// Most requests then fail without a connect. It needs [`Self::set_tunnel_map`].
+    pub fn is_in_outage(&self) -> bool {
+        self.0.dialer.siblings.redials.is_in_outage()
     }
 
     /// Queues a request at once, from any thread. A payload leaves when the server grants it, unless it is small or
@@ -536,14 +546,25 @@ impl ConnectionTask {
         if let Some(open_connection) = SIMULATED_NETWORK.get() {
             return Box::pin(open_connection(&self.connection.address)?.exchange_frames(&self.connection)).await;
         }
+        let (SiblingState { tunnel_routes, redials, .. }, address) = (&*self.dialer.siblings, &self.connection.address);
+        if let Some(map) = &*tunnel_routes.map.borrow() {
+            redials.begin_dial(map, address, self.dialer.is_any_server_accepted)?;
+        }
+        let record_failure = |error: &Error| {
+            refresh_address(address);
+            if let Some(map) = &*tunnel_routes.map.borrow() {
+                redials.record_failure(map, address, error);
+            }
+        };
         let _permits = (OPEN_SOCKETS.add_socket(), LASTING_SOCKETS.add_socket());
         // Boxed, so that an idle connection does not keep the handshake's state.
         let start_time = Instant::now();
         let (mut stream, proxy) = tokio::select! {
             biased;
-            opened = Box::pin(self.open_stream_or_tunnel()) => opened.inspect_err(|_| refresh_address(&self.connection.address))?,
+            opened = Box::pin(self.open_stream_or_tunnel()) => opened.inspect_err(record_failure)?,
             error = self.connection.wait_for_abandoned_connect(start_time) => return Err(error),
         };
+        let _open_connection = redials.record_open(address);
         set_reset_on_close(&stream, false);
         let (read_half, write_half) = stream.split();
         let (outbox, stream) = (&self.connection.outbox, write_half.as_ref());

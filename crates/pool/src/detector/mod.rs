@@ -58,6 +58,9 @@ const LEADER_HINT_LIFETIME: Duration = Duration::from_secs(3);
 const LATE_ANSWER_LIFETIME: Duration = Duration::from_secs(3);
 /// The minimum time between two service checks of one suspect.
 const REPEAT_DELAY: Duration = Duration::from_millis(500);
+/// In a congested pool most suspects are only late, and their checks would sustain the congestion. Reports and random probes
+/// then start none while this many run. The successor and the leader are always probed.
+const CONGESTED_CHECK_COUNT_MAX: usize = 2;
 
 /// The kinds of work on one suspect, each of which runs at most once at a time.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -116,6 +119,10 @@ impl Detector {
         self.late_answer_times.lock().get(address).is_some_and(|time| time.elapsed() < LATE_ANSWER_LIFETIME)
     }
 
+    fn is_check_budget_exhausted(&self) -> bool {
+        self.delays.is_pool_congested() && self.running_checks.lock().len() >= CONGESTED_CHECK_COUNT_MAX
+    }
+
     pub fn record_leader_hint(&self) {
         *self.leader_hint_time.lock() = Some(Instant::now());
     }
@@ -141,7 +148,7 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
             // The timeouts follow an extension of the pool.
             node.detector.delays.get_units(map);
             targets.extend(choose_target(&node, map, instance.map(|instance| instance.server)));
-            if tick % RANDOM_PROBE_TICK_COUNT == 0 {
+            if tick % RANDOM_PROBE_TICK_COUNT == 0 && !node.detector.is_check_budget_exhausted() {
                 targets.extend(choose_target(&node, map, None));
             }
             // The voters watch the leader, because they can replace it sooner than Raft's election timeout does.
@@ -202,10 +209,16 @@ pub(crate) fn handle_report(node: &Arc<Node>, suspect: ServerInstance, is_refuse
     if !is_refused && own_entry.is_some_and(|(map, own)| !is_investigator(&map, own.server, suspect.server)) {
         return;
     }
+    if node.detector.is_check_budget_exhausted() {
+        return;
+    }
     start_investigation(node, suspect, Duration::ZERO);
     if !is_refused {
         start_service_check(node, suspect);
-        start_large_packet_check(node, suspect);
+        // A congested pool discards its finding.
+        if !node.detector.delays.is_pool_congested() {
+            start_large_packet_check(node, suspect);
+        }
     }
 }
 

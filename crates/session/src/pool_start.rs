@@ -1,0 +1,65 @@
+//! The signs that restarted servers are advancing towards service, without I/O.
+//!
+//! A start begins with a map in which a server has a new incarnation. During it, each further map is a sign, as is a group
+//! that refuses for a new reason, or answers after a refusal. All times are the session's active time.
+
+use std::time::Duration;
+
+use epochstore_protocol::GroupId;
+use foldhash::HashMap;
+
+use crate::timeout::DEDUCTED_TIMEOUT_COUNT_MAX;
+
+/// Further reasons of one group are no signs.
+const REASON_COUNT_MAX: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct PoolStart {
+    /// The time of the last sign.
+    pub progress_time: Duration,
+    /// A start ends after one timeout without a sign, and after as many as a wait may deduct.
+    end_time: Duration,
+    end_time_max: Duration,
+    refusal_reasons: HashMap<GroupId, Vec<String>>,
+}
+
+impl PoolStart {
+    pub fn record_map(&mut self, now: Duration, timeout: Duration, has_restarted_server: bool) {
+        if has_restarted_server {
+            self.end_time_max = now.saturating_add(timeout.saturating_mul(DEDUCTED_TIMEOUT_COUNT_MAX));
+            self.refusal_reasons.clear();
+        }
+        if has_restarted_server || now < self.end_time {
+            self.record_progress(now, timeout);
+        }
+    }
+
+    /// `refusal_reason` is `None` if `group` has served the request.
+    pub fn record_group_reply(
+        &mut self,
+        now: Duration,
+        timeout: Duration,
+        group: GroupId,
+        refusal_reason: Option<&str>,
+    ) {
+        if now >= self.end_time {
+            return;
+        }
+        let is_progress = match refusal_reason {
+            None => self.refusal_reasons.remove(&group).is_some(),
+            Some(reason) => {
+                let reasons = self.refusal_reasons.entry(group).or_default();
+                let is_new = reasons.len() < REASON_COUNT_MAX && reasons.iter().all(|known| known != reason);
+                reasons.extend(is_new.then(|| reason.to_owned()));
+                is_new && reasons.len() > 1
+            }
+        };
+        if is_progress {
+            self.record_progress(now, timeout);
+        }
+    }
+
+    fn record_progress(&mut self, now: Duration, timeout: Duration) {
+        (self.progress_time, self.end_time) = (now, now.saturating_add(timeout).min(self.end_time_max));
+    }
+}
