@@ -63,3 +63,29 @@ impl PoolStart {
         (self.progress_time, self.end_time) = (now, now.saturating_add(timeout).min(self.end_time_max));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_reply_of_a_refusing_group_during_a_start_is_progress() {
+        let (mut start, timeout) = (PoolStart::default(), Duration::from_secs(30));
+        start.record_map(Duration::from_secs(1), timeout, false);
+        assert_eq!(start.progress_time, Duration::ZERO);
+        start.record_map(Duration::from_secs(2), timeout, true);
+        // The time, the group, its refusal, and the expected time of the last progress.
+        for (seconds, group, reason, expected) in [
+            (3, 0, Some("seal"), 2),
+            (4, 0, Some("install"), 4),
+            (5, 0, Some("seal"), 4),
+            (6, 1, None, 4),
+            (7, 1, Some("seal"), 4),
+            (33, 0, None, 33),
+            (64, 1, None, 33),
+        ] {
+            start.record_group_reply(Duration::from_secs(seconds), timeout, GroupId(group), reason);
+            assert_eq!(start.progress_time.as_secs(), expected, "seconds={seconds}");
+        }
+    }
+}

@@ -149,3 +149,40 @@ async fn revocation_ends_calls_to_a_failed_server_that_the_cached_map_lists() {
         assert!(matches!(result, Err(Error::PermissionDenied(_))), "is_killed={is_killed}: {result:?}");
     }
 }
+
+/// Calls the unserved group 0, whose leader restarts after half a timeout. Afterwards the map changes until `advancing_duration`,
+/// and the group serves from `unserved_duration` on. Returns the result and its duration in timeouts.
+async fn call_starting_group(advancing_duration: Duration, unserved_duration: Duration) -> (Result<GroupReply>, f64) {
+    let (pool, session) = start_pool().await;
+    pool.lock_state().unserved_group = Some(GroupId(0));
+    let (leader, start_time) = (get_leader(&pool, 0), session.get_active_time());
+    let get_duration = || session.get_active_time() - start_time;
+    let start_group = async || -> Infallible {
+        pool.wait_until(|_| get_duration() > TIMEOUT / 2).await;
+        pool.lock_state().change_server(leader, |entry| entry.incarnation.0 += 1);
+        loop {
+            session.refresh_map().await.unwrap();
+            sleep(TIMEOUT / 4).await;
+            if get_duration() < advancing_duration {
+                pool.lock_state().change_server(leader, |_| {});
+            }
+            pool.lock_state().unserved_group.take_if(|_| get_duration() > unserved_duration);
+        }
+    };
+    tokio::select! {
+        result = call_group(&session, 0) => (result, get_duration().div_duration_f64(TIMEOUT)),
+        never = start_group() => match never {},
+    }
+}
+
+#[tokio::test]
+async fn a_start_of_servers_uses_no_timeout_while_it_advances_and_at_most_three_are_deducted() {
+    let (served, stalled, endless) = tokio::join!(
+        call_starting_group(Duration::MAX, 2 * TIMEOUT),
+        call_starting_group(Duration::ZERO, Duration::MAX),
+        call_starting_group(Duration::MAX, Duration::MAX)
+    );
+    served.0.unwrap();
+    assert!(matches!(stalled, (Err(Error::Unavailable(_)), 1.5..2.5)), "{stalled:?}");
+    assert!(matches!(endless, (Err(Error::Unavailable(_)), 3.5..5.0)), "{endless:?}");
+}

@@ -7,6 +7,7 @@ mod offers;
 mod parsing;
 mod payload_queues;
 mod read_backlogs;
+mod redials;
 mod roles;
 mod stalls;
 mod tunnels;
@@ -39,6 +40,8 @@ struct TestService {
     advertised_address: std::sync::OnceLock<String>,
     reachable_address: std::sync::OnceLock<String>,
     tunnel_count: Mutex<usize>,
+    /// Whether clients' handshakes are refused.
+    is_starting: Mutex<bool>,
     link: std::sync::OnceLock<Arc<crate::Link>>,
     requests: Mutex<Vec<Request>>,
     responders: Mutex<Vec<Responder>>,
@@ -85,6 +88,14 @@ impl Service for TestService {
     fn is_reachable_server(&self, address: &str) -> bool {
         *self.tunnel_count.lock() += 1;
         self.reachable_address.get().is_some_and(|reachable| reachable == address)
+    }
+
+    fn continue_history(&self, _: Option<HistoryStamp>) -> Result<Option<HistoryStamp>> {
+        if *self.is_starting.lock() {
+            Err(Error::Unavailable("the server has not joined the pool".into()))
+        } else {
+            Ok(None)
+        }
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {
