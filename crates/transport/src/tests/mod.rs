@@ -40,8 +40,8 @@ struct TestService {
     advertised_address: std::sync::OnceLock<String>,
     reachable_address: std::sync::OnceLock<String>,
     tunnel_count: Mutex<usize>,
-    /// Whether clients' handshakes are refused.
-    is_starting: Mutex<bool>,
+    /// While this is set, clients' handshakes are refused and counted.
+    refusal_count: Mutex<Option<usize>>,
     link: std::sync::OnceLock<Arc<crate::Link>>,
     requests: Mutex<Vec<Request>>,
     responders: Mutex<Vec<Responder>>,
@@ -91,11 +91,9 @@ impl Service for TestService {
     }
 
     fn continue_history(&self, _: Option<HistoryStamp>) -> Result<Option<HistoryStamp>> {
-        if *self.is_starting.lock() {
-            Err(Error::Unavailable("the server has not joined the pool".into()))
-        } else {
-            Ok(None)
-        }
+        let Some(count) = &mut *self.refusal_count.lock() else { return Ok(None) };
+        *count += 1;
+        Err(Error::Unavailable("the server has not joined the pool".into()))
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {
