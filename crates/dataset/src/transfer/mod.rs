@@ -32,6 +32,7 @@ use self::contents::{ARCHIVE_KIND, Description, RecordKey};
 use self::destination::Destination;
 use self::manifest::verify_manifest_copies;
 pub use self::repetition::compute_container_digest;
+use self::repetition::identifies_result;
 use self::source::Source;
 use crate::attempt::{CopySource, ImportAttempt, ImportRequest, RestoreGuard};
 use crate::names::AttemptId;
@@ -121,7 +122,7 @@ impl Run {
             Ok(outcome)
         });
         match export.await {
-            Err(error @ Error::NotFound(_)) => {
+            Err(error @ Error::NotFound(_)) if identifies_result(selector, options.part) => {
                 Box::pin(self.find_complete_export(selector, directory)).await?.ok_or(error)
             }
             result => result,
@@ -167,7 +168,7 @@ impl Run {
             source.retain_until_complete(destination_digest, copy).await
         });
         match transfer.await {
-            Err(error @ Error::NotFound(_)) => {
+            Err(error @ Error::NotFound(_)) if identifies_result(selector, options.part) => {
                 Box::pin(self.find_complete_copy(selector, destination)).await?.ok_or(error)
             }
             result => result,

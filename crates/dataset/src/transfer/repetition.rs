@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use epochstore_archive::Part;
 use epochstore_client::{Container, Error, Result};
 use epochstore_protocol::encode;
 
@@ -21,6 +22,12 @@ pub fn compute_container_digest(container: &Container) -> u64 {
 /// Returns the part of an archive's title that identifies its source.
 pub(super) fn format_container_label(container: &Container) -> String {
     format!("(source {:016x})", compute_container_digest(container))
+}
+
+/// Returns whether `selector` identifies a result without its source. A step may have been repeated since the transfer, and
+/// only parts require that it is not.
+pub(super) fn identifies_result(selector: CheckpointSelector, part: Part) -> bool {
+    matches!(selector, CheckpointSelector::Id(_)) || part != Part::WHOLE
 }
 
 fn is_selected(selector: CheckpointSelector, step: i64, id: u64) -> bool {
