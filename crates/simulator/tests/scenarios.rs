@@ -1,5 +1,6 @@
 //! A fixed set of seeds, and the evidence that passing them means something.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use epochstore_group::{HostOptions, InjectedFault};
@@ -17,6 +18,7 @@ const TABLE_SEED_COUNT: usize = 12;
 const UNEVEN_LOAD_SEED_COUNT: usize = 16;
 const THREE_PARITY_SEED_COUNT: usize = 16;
 const MAINTENANCE_SEED_COUNT: usize = 12;
+const FURTHER_SEED_COUNT_MAX: usize = 200;
 const REPEATED_SEED_COUNT: u64 = 9;
 /// The search for a deliberate bug stops at the first seed that detects it, which is normally below 50.
 const DETECTION_SEED_COUNT_MAX: u64 = 500;
@@ -112,10 +114,25 @@ fn the_fixed_seeds_pass_and_reach_the_rare_branches() {
 #[test]
 fn seeds_with_tiny_thresholds_pass_and_run_both_sides_of_those_that_need_faults() {
     let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
-    let covered_sides = TINY_THRESHOLD_SEEDS.flat_map(|seed| run(seed).covered_sides).collect();
-    let mut uncovered = list_uncovered_sides(&covered_sides);
-    // Tests with real servers require the other crates' thresholds.
-    uncovered.retain(|side| ["group::", "index::", "maintenance::"].iter().any(|prefix| side.starts_with(prefix)));
+    let list_uncovered = |covered_sides: &_| {
+        let mut uncovered = list_uncovered_sides(covered_sides);
+        // Tests with real servers require the other crates' thresholds.
+        uncovered.retain(|side| ["group::", "index::", "maintenance::"].iter().any(|prefix| side.starts_with(prefix)));
+        uncovered
+    };
+    let mut covered_sides: BTreeSet<_> = TINY_THRESHOLD_SEEDS.flat_map(|seed| run(seed).covered_sides).collect();
+    let mut uncovered = list_uncovered(&covered_sides);
+    // Any change of the protocol changes which seeds reach a rare side. Every further seed must pass too.
+    let further_seeds = (TINY_THRESHOLD_SEEDS.end..)
+        .filter(|seed| TINY_THRESHOLD_SEEDS.contains(&(seed % TINY_THRESHOLD_SEEDS.end)))
+        .take(FURTHER_SEED_COUNT_MAX);
+    for seed in further_seeds {
+        if uncovered.is_empty() {
+            break;
+        }
+        covered_sides.extend(run(seed).covered_sides);
+        uncovered = list_uncovered(&covered_sides);
+    }
     assert!(uncovered.is_empty(), "no seed ran {uncovered:#?}");
 }
 
