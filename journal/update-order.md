@@ -16,7 +16,7 @@ cause is admitted too, so a repetition that ends with `NotFound` does not leave 
 Equal effects do not conflict. Otherwise only about ln(n) of n ranks that create one container would pass in each round.
 
 A client whose round trip exceeded the interval of others' conflicting updates never passed (case `renewals_starve_slow_client`, found by a model's review).
-Its second refusal now reserves the subject until its next attempt, for four times the interval between those refusals and at most 8 s. Conflicting updates
+Its second refusal now reserves the subject until its next attempt, for four times the interval between those refusals and [at most 2.5 s](bugs/pool/dead-client-keeps-reservation.md). Conflicting updates
 are refused and repeated meanwhile, so the order still holds. A single refusal reserves nothing, because it is usually that of an abandoned update.
 
 **Cost.** One more round trip for each such update. The commit of a checkpoint, its retention and leases draw no ticket: they have conditions or fences, or expire.

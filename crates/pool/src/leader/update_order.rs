@@ -19,8 +19,10 @@ use super::Leader;
 const SUBJECT_COUNT_MAX: usize = 65_536;
 /// A subject is reserved for this many intervals between the last two refusals of a caller, which backs off.
 const RESERVATION_INTERVAL_COUNT: u32 = 4;
-/// Bounds the delay of other updates if that caller has died.
-const RESERVATION_DURATION_MAX: Duration = Duration::from_secs(8);
+/// Bounds the delay of other updates if that caller is paused or has died.
+const RESERVATION_DURATION_MAX: Duration = Duration::from_millis(2500);
+/// A refusal counts as the second one if it follows the first within this time.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(8);
 
 /// What an update changes.
 #[derive(Hash)]
@@ -63,7 +65,7 @@ struct Refusal {
 
 impl SubjectState {
     fn record_refusal(&mut self, sequence: u64, effect: u64, now: Instant) {
-        let duration = match self.refusal.filter(|last| now < last.time + RESERVATION_DURATION_MAX) {
+        let duration = match self.refusal.filter(|last| now < last.time + REFUSAL_LIFETIME) {
             Some(last) if last.effect != effect || last.sequence >= sequence => return,
             Some(last) => ((now - last.time) * RESERVATION_INTERVAL_COUNT).min(RESERVATION_DURATION_MAX),
             None => Duration::ZERO,
