@@ -2,25 +2,30 @@
 //! only one commits. The condition on the record orders it with truncations.
 //!
 //! A long append would lose every such race against short ones. So after a conflict it puts a reservation in that key, for
-//! which the others wait. A reservation only delays them, so no result depends on its expiry.
+//! which the others wait. A reservation only delays them, so no result depends on its expiry. The append's commit is
+//! conditional on that key, so the renewals of the reservation have another.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_client::{Epoch, Error, Versioned};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::format::decode_value;
 use crate::metadata::{convert_data_error, decode_record};
 use crate::size::{AttemptCount, SizeState};
 use crate::write_queue::copy_bytes;
-use crate::{File, FileError, Result};
+use crate::{File, FileError, FileSystem, Node, Result};
 
 /// The commit of a shorter append takes about as long as that of a reservation.
 const RESERVING_BYTES_MIN: usize = 256 << 10;
-/// A reservation lasts this many times as long as the attempt that has lost.
+/// A reservation lasts at most this many times as long as the attempt that has lost.
 const RESERVATION_DURATION_FACTOR: u32 = 4;
+/// A reservation ends this long after its last renewal, which bounds the wait for a paused or dead process.
+const RENEWAL_LIFETIME: Duration = Duration::from_millis(2500);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What the attempts of one append share.
@@ -67,7 +72,7 @@ impl File {
             if let Some(result) = file_system.retry_conflicts(attempt).await? {
                 return Ok(result);
             }
-            while self.read_append_value().await?.is_some_and(|stored| self.is_reserved(&stored, &attempts)) {
+            while self.is_reserved(self.read_append_value().await?.as_ref(), &attempts).await? {
                 sleep(RESERVATION_POLL_INTERVAL).await;
             }
         }
@@ -78,28 +83,47 @@ impl File {
     }
 
     /// Returns whether `stored` is an unexpired reservation of another append. This client's timeout limits its duration.
-    fn is_reserved(&self, stored: &Versioned<Bytes>, attempts: &AppendAttempts) -> bool {
+    async fn is_reserved(&self, stored: Option<&Versioned<Bytes>>, attempts: &AppendAttempts) -> Result<bool> {
+        let own_epoch = *attempts.reservation_epoch.lock();
+        let Some(stored) = stored.filter(|stored| Some(stored.epoch) != own_epoch) else { return Ok(false) };
         let session = self.0.file_system.get_container().get_pool().get_session();
-        let age = session.get_clock().to_unix_time().abs_diff(stored.epoch.to_unix_time());
-        Some(stored.epoch) != *attempts.reservation_epoch.lock()
-            && decode_value(&stored.value)
-                .is_ok_and(|duration: Duration| age < duration.min(session.get_options().timeout))
+        let get_age = |epoch: Epoch| session.get_clock().to_unix_time().abs_diff(epoch.to_unix_time());
+        let duration: Duration = decode_value(&stored.value).unwrap_or_default();
+        let age = get_age(stored.epoch);
+        if age >= duration.min(session.get_options().timeout) {
+            return Ok(false);
+        } else if age < RENEWAL_LIFETIME {
+            return Ok(true);
+        }
+        let renewal = self.0.file_system.read_values(&[self.get_node().build_renewal_key()]).await?.value.remove(0);
+        Ok(renewal.is_some_and(|renewal| {
+            get_age(renewal.epoch) < RENEWAL_LIFETIME
+                && decode_value(&renewal.value).is_ok_and(|epoch: Epoch| epoch == stored.epoch)
+        }))
     }
 
-    /// Returns `false` if another append has a reservation.
-    async fn reserve_end(&self, duration: Duration, attempts: &AppendAttempts) -> Result<bool> {
+    /// Returns `None` if another append has a reservation. Otherwise this one is renewed until the result is dropped.
+    async fn reserve_end(&self, duration: Duration, attempts: &AppendAttempts) -> Result<Option<oneshot::Sender<()>>> {
         let (mut transaction, key) = (self.0.file_system.begin_transaction()?, self.get_node().build_append_key());
         let keys = [self.get_node().build_record_key(), key.clone()];
         let values = transaction.read_values(&keys).await?;
         // The key must not outlive a removed file.
         decode_record(self.get_node(), values[0].as_ref())?;
-        if values[1].as_ref().is_some_and(|stored| self.is_reserved(stored, attempts)) {
-            return Ok(false);
+        if self.is_reserved(values[1].as_ref(), attempts).await? {
+            return Ok(None);
         }
         transaction.put_value(&key, &duration)?;
         let epoch = transaction.commit().await?;
         *attempts.reservation_epoch.lock() = Some(epoch);
-        Ok(true)
+        let (guard, mut end) = oneshot::channel();
+        let (file_system, node) = (self.0.file_system.clone(), self.get_node());
+        tokio::spawn(async move {
+            while timeout(RENEWAL_INTERVAL, &mut end).await.is_err() {
+                // A failure only lets the reservation expire.
+                let _ = renew_reservation(&file_system, node, epoch).await;
+            }
+        });
+        Ok(Some(guard))
     }
 
     /// Returns `None` if another append has a reservation.
@@ -110,20 +134,25 @@ impl File {
         attempts: &AppendAttempts,
     ) -> Result<Option<Result<u64, u64>>> {
         let reservation_duration = *attempts.reservation_duration.lock();
-        if let Some(duration) = reservation_duration
-            && !self.reserve_end(duration, attempts).await?
-        {
-            return Ok(None);
-        }
+        let _renewal_guard = match reservation_duration {
+            Some(duration) => match self.reserve_end(duration, attempts).await? {
+                None => return Ok(None),
+                guard => guard,
+            },
+            None => None,
+        };
         let (node, data, start_time) = (self.get_node(), &self.0.data, Instant::now());
         // With an expected size, another append ends the attempts.
         let may_reserve = expected_size.is_none() && bytes.len() >= RESERVING_BYTES_MIN;
         let mut transaction = self.0.file_system.begin_transaction()?;
         let state = transaction.read_size(node).await?;
-        if let Some((epoch, value)) = state.append_epoch.zip(state.append_value.clone())
-            && self.is_reserved(&Versioned { epoch, value }, attempts)
-        {
+        let stored =
+            state.append_epoch.zip(state.append_value.clone()).map(|(epoch, value)| Versioned { epoch, value });
+        if self.is_reserved(stored.as_ref(), attempts).await? {
             return Ok(None);
+        }
+        if stored.is_some_and(|stored| decode_value::<Duration>(&stored.value).is_ok()) {
+            transaction.remove_values(&[node.build_renewal_key()])?;
         }
         transaction.advance_size_time(node, &state, &attempts.count)?;
         let SizeState { record: old_record, append_epoch, size, .. } = state;
@@ -150,4 +179,12 @@ impl File {
             result => result.and(Ok(Some(Ok(range.end)))),
         }
     }
+}
+
+async fn renew_reservation(file_system: &FileSystem, node: Node, reservation_epoch: Epoch) -> Result<Epoch> {
+    let mut transaction = file_system.begin_transaction()?;
+    // No renewal follows the append that removes the key, or the file's removal.
+    transaction.require_value(&node.build_append_key(), Some(reservation_epoch))?;
+    transaction.put_value(&node.build_renewal_key(), &reservation_epoch)?;
+    transaction.commit().await
 }

@@ -7,7 +7,7 @@
 **Cause.** An append commits only if no other has since it read the size. Each attempt transferred all its bytes, and so always lost.
 
 **Fix.** After a conflict, an append of at least 256 KiB puts a reservation in the append key. That commit is as short as its competitors. The others
-wait until the key changes or the reservation expires, after four times the duration of the lost attempt, and at most one timeout. That wait does not count towards their own timeout.
+wait until the key changes or the reservation expires, after four times the duration of the lost attempt, at most one timeout, and [2.5 s after its last renewal](../files/paused-reservation-blocks-appends.md). That wait does not count towards their own timeout.
 The conditions of the commits are unchanged, so an early expiry costs only an attempt.
 
 Reserving the byte range by extending the file was rejected: readers would see zeros, for good if the writer died.
