@@ -37,5 +37,7 @@ The model checks have no origins.
 
 ## Not solved
 
+The attempt after [a link that was not recorded](bugs/recovery/failed-substitute.md) copies the index.
+
 A dead replica that stays up in the map, because automatic exclusion is paused, still stops its groups. Marking it slow would move its index roles, but without a bound a majority could then
 leave one by one, and [the cold start relies on that bound](bugs/pool/paused-exclusion.md). This was not built.

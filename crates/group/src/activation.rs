@@ -192,7 +192,7 @@ impl Activation {
                 .collect::<BTreeSet<_>>()
                 .into_iter()
                 .collect(),
-            Step::Compare(comparison) => comparison.pending.iter().map(|survivor| survivor.server).collect(),
+            Step::Compare(comparison) => comparison.pending.iter().map(|backup| backup.server).collect(),
             Step::Fetch { source, .. } => vec![source.instance.server],
             Step::Install { pending, .. } => pending.keys().map(|replica| replica.server).collect(),
             Step::Record => Vec::new(),

@@ -27,8 +27,11 @@ const LINKED_COUNT_MIN: usize = 2;
 pub(super) struct Comparison {
     /// The end of this host's log when the comparison began.
     position: LogPosition,
-    /// The other survivors that have not answered.
+    /// The backups that have not answered. Future witnesses are asked too: a log cannot be linked a second time, so a
+    /// link that a failed witness leaves unrecorded makes the next attempt install images.
     pub pending: BTreeSet<ServerInstance>,
+    /// The backups that were replicas of the predecessor.
+    survivors: BTreeSet<ServerInstance>,
     /// The ends of the logs that can be linked.
     ends: BTreeMap<ServerInstance, LogPosition>,
     /// Present if all replicas have restarted.
@@ -59,11 +62,14 @@ impl Activation {
         let has_log = |backup: &ServerInstance| {
             predecessor.replicas.iter().any(|old| old == backup || is_restart && old.server == backup.server)
         };
-        let pending: BTreeSet<_> = self.configuration.replicas.iter().skip(1).copied().filter(has_log).collect();
-        let is_possible = own_replica.is_linkable(is_restart) && pending.len() + 1 >= get_linked_count_min(is_restart);
+        let pending: BTreeSet<_> = self.configuration.replicas.iter().skip(1).copied().collect();
+        let survivors: BTreeSet<_> = pending.iter().copied().filter(has_log).collect();
+        let is_possible =
+            own_replica.is_linkable(is_restart) && survivors.len() + 1 >= get_linked_count_min(is_restart);
         (is_possible && own_replica.is_large(&context.options)).then(|| Comparison {
             position: own_replica.get_end(),
             pending,
+            survivors,
             ends: BTreeMap::new(),
             adopted,
         })
@@ -77,8 +83,8 @@ impl Activation {
             position: comparison.position,
             is_restart: comparison.adopted.is_some(),
         };
-        for survivor in &comparison.pending {
-            context.send_message(survivor.server, self.group, &message);
+        for backup in &comparison.pending {
+            context.send_message(backup.server, self.group, &message);
         }
     }
 
@@ -95,7 +101,7 @@ impl Activation {
         if !comparison.pending.remove(&sender) {
             return Ok(());
         }
-        if let Some(LogTail { end, records }) = tail {
+        if let Some(LogTail { end, records }) = tail.filter(|_| comparison.survivors.contains(&sender)) {
             own_replica.extend_log(records, context)?;
             comparison.ends.insert(sender, end);
         }

@@ -231,3 +231,15 @@ fn an_accepted_loss_waits_for_an_origin_that_is_not_declared_lost() {
     cluster.start_servers(&[former_leader]);
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
 }
+
+#[test]
+fn a_failure_beside_a_failed_substitute_copies_no_index() {
+    assert_constant_cost(|cluster, [first, _]| {
+        let old_replicas = cluster.get_replicas(FIRST);
+        cluster.kill_server(first);
+        let witness = cluster.get_replicas(FIRST).into_iter().find(|server| !old_replicas.contains(server)).unwrap();
+        cluster.crash_server(witness);
+        cluster.run_for(Duration::from_millis(500));
+        cluster.mark_down(&[witness]);
+    });
+}
