@@ -33,7 +33,7 @@ A witness decodes its image on another thread, because every commit waits for it
 
 `crates/group/tests/protocol/origins.rs` requires equal times and bytes for a small and a large index, for every pair of replicas. Its 1,000 seeded runs leave uncommitted records on arbitrary backups,
 pause or crash one or two replicas, and then lose all others for good. `double_failover_copies_index` took 0.4 s, and `survivors_fail_after_double_pause`, which ended the second design, passes.
-The model checks have no origins.
+The model checks have no origins. The tiny values of `TAIL_BYTES_MAX` are 0 to 64: two logs rarely differ by more than a record, so no seed exceeded 256 to 4,096.
 
 ## Not solved
 

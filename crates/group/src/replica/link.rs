@@ -17,7 +17,7 @@ use crate::entry::{Entry, LogPosition, Origin, split_record};
 use crate::message::LogTail;
 
 /// Upper bound of the records that one survivor sends to another. A survivor that lacks more becomes a witness.
-const TAIL_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 256..=4096);
+const TAIL_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 0..=64);
 /// After this many links without a complete backfill, a failover installs images.
 const ORIGIN_COUNT_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
 
