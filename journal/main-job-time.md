@@ -2,6 +2,8 @@
 
 **Questions.** On the same machines, how do 0.6.0 (28f679d1) and the [work on the long tail](long-tail.md) (f4d18d06) compare with 40,000 ranks on 512 servers? Where does the time go now?
 
+**Next questions.** With the fixes for overload, does the job survive a restart of all servers and a stopped rack at full size? Does its restart on 27,000 ranks complete and verify?
+
 **Why many machines.** One host allows 32,768 threads, and the job needs 80,000. The tail needs unequal machines that ranks and servers do not share.
 
 **Answers.** All six checkpoints of f4d18d06 were committed, and 0.6.0 failed both of its own. Those of the fields took 2.5 to 4.5 times the limit, and the long tail of their transfer is gone.
