@@ -286,6 +286,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [change-replaces-several-replicas](pool/change-replaces-several-replicas.md): Beside down servers, one change of the table replaced several index replicas.
 - [client-clock-step](pool/client-clock-step.md): A step of a client's monotonic clock moved the epochs ahead.
 - [copied-configuration-evicts-server](pool/copied-configuration-evicts-server.md): A copied configuration ended a healthy server.
+- [dead-client-keeps-reservation](pool/dead-client-keeps-reservation.md): A killed client's reservation delayed updates.
 - [domain-limit-never-falls](pool/domain-limit-never-falls.md): A limit of three members per rack never fell back to two.
 - [drain-ends-three-parity-tolerance](pool/drain-ends-three-parity-tolerance.md): A drain ended the rack tolerance of three parities.
 - [drained-rack-awaits-move](pool/drained-rack-awaits-move.md): `status` announced a move into a drained rack.
@@ -348,6 +349,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [drained-servers-block-start](recovery/drained-servers-block-start.md): A start needed the drained servers.
 - [drained-start-omits-voter](recovery/drained-start-omits-voter.md): A start without the drained servers lost an acknowledged change.
 - [dropped-restart-gaps](recovery/dropped-restart-gaps.md): After 4,096 restarts, a discarded epoch returned the backup's values.
+- [failed-substitute](recovery/failed-substitute.md): A failure beside a failed substitute copied the index.
 - [flush-lost-in-restore](recovery/flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-log-positions](recovery/forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
 - [handles-after-restore](recovery/handles-after-restore.md): A restored pool accepted writes to an array that it lacked.

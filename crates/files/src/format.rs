@@ -11,8 +11,7 @@
 //! | NUL, `d`, move index | empty; put by every rename of a directory with that [index](Node::get_move_index); only in shard 0 of the root |
 //! | NUL, `r`, node id | the [`Record`] of a node that was created in this shard, wherever it has moved since |
 //! | NUL, `t`, node id | that node's [`StoredTime`] |
-//! | NUL, `a`, node id | empty after every append to that file, or a long append's reservation: a `Duration` from the value's epoch |
-//! | NUL, `l`, node id | the `Epoch` of the reservation that a long append to that file has last renewed; removed by the next append |
+//! | NUL, `a`, node id | empty; put by every append to that file |
 //!
 //! The files that are open without a name are the entries of [`Node::UNLINKED`].
 
@@ -200,10 +199,6 @@ impl Node {
 
     pub(crate) fn build_append_key(self) -> Key {
         self.record_shard.build_key(&[b"\0a", &self.id.to_le_bytes()[..]].concat())
-    }
-
-    pub(crate) fn build_renewal_key(self) -> Key {
-        self.record_shard.build_key(&[b"\0l", &self.id.to_le_bytes()[..]].concat())
     }
 
     pub(crate) fn build_time_key(self) -> Key {

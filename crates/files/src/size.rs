@@ -32,8 +32,6 @@ pub(crate) struct SizeState {
     pub(crate) record: Record,
     /// The epoch of the last append or reservation.
     pub(crate) append_epoch: Option<Epoch>,
-    /// The value at `append_epoch`.
-    pub(crate) append_value: Option<Bytes>,
     pub(crate) size: FileSize,
     time: Option<Versioned<Bytes>>,
 }
@@ -131,8 +129,7 @@ impl Transaction<'_> {
         self.require_value(&keys[0], Some(record.write_epoch))?;
         let append_epoch = values[1].as_ref().map(|stored| stored.epoch);
         let size = self.file_system.find_size(node, record.clone(), append_epoch.unwrap_or_default()).await?;
-        let append_value = values[1].as_ref().map(|stored| stored.value.clone());
-        Ok(SizeState { record: record.value, append_epoch, append_value, size, time: values[2].clone() })
+        Ok(SizeState { record: record.value, append_epoch, size, time: values[2].clone() })
     }
 
     /// Advances the modification time without undoing a concurrent sync's. A reader may have seen that time with the old size,

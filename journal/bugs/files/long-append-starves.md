@@ -6,12 +6,14 @@
 
 **Cause.** An append commits only if no other has since it read the size. Each attempt transferred all its bytes, and so always lost.
 
-**Fix.** After a conflict, an append of at least 256 KiB puts a reservation in the append key. That commit is as short as its competitors. The others
-wait until the key changes or the reservation expires, after four times the duration of the lost attempt, at most one timeout, and [2.5 s after its last renewal](../files/paused-reservation-blocks-appends.md). That wait does not count towards their own timeout.
-The conditions of the commits are unchanged, so an early expiry costs only an attempt.
+**Open.** Two versions of a reservation were built, and then removed. After a conflict, a long append put one in the append key, and the others waited. The append then took 1.3 s.
 
-Reserving the byte range by extending the file was rejected: readers would see zeros, for good if the writer died.
+| version | a model's test of P6 found |
+|---|---|
+| It lasts four times as long as the lost attempt, up to a timeout. | An append of one line waited 12.2 s for a paused process. |
+| It is renewed every 250 ms, and ends 2.5 s after the last renewal. | That wait fell to 2.5 s. But short appends still waited for a running transfer: 8 s for 64 MiB at 100 Mbit/s. |
 
-**Cost.** One more commit per contended long append, during which short ones wait. After its failure they wait for the expiry, and once more if a rollback or a restore gives that value a new epoch.
+A reservation is a lock, and a client that waits for another's write is the worse fault. Reserving the byte range by extending the file was rejected too: readers would see zeros, for good if the writer died.
+A fix without waiting must store the stripes once, and repeat only the commit with another offset. Their extents are divided by chunk, which depends on that offset. That was not tried.
 
-**Tests.** `mount_long_append_starves` and `killed_long_append_blocks_others`.
+**Test.** `mount_long_append_starves`, which is expected to fail.
