@@ -52,7 +52,7 @@ That tail was still 23 s in the last row.
 ## What remains
 
 In the failed run the starved machine sent 1.4 GB in 62 s, with 940,000 TCP timeouts. Clients tried 45,000 tunnels, and about 1,000 connections were replaced for a supposed MTU fault.
-No tunnel is now tried beside a connect to a slow server. The last two rows still had 14,000 attempts each, so that change shows no gain there.
+With 94862fdd no tunnel was tried beside a connect to a slow server. The last two rows still had 14,000 attempts each, so that change showed no gain. It [failed reads](bugs/network/no-tunnel-to-slow-server.md), and is undone.
 In the last row that machine sent 2 GB in 85 s, with the server machines 60% idle. Every rank dials each of its holders, so only fewer connections would end the collapse. [The options](long-tail.md#a-starved-machine-collapses-under-handshakes) are unchanged.
 
 Lookups now wait longer for their leader while handshakes are late, which did not reduce the requests to backups in the last two rows: 21,000 and 20,000. Their first bound, twice the latency of reads, had left 31,000 to 46,000 with 512 servers.

@@ -9,4 +9,4 @@
 **Cost.** `slow_rack_delays_restart` takes 11.0 to 11.4 s, against 9.7 s in an earlier run.
 
 **Tests.** `a_busy_pool_gets_at_most_a_quarter_more_for_a_slow_holder`, `a_backlog_is_not_hedged_before_its_admission`, `a_long_silence_needs_no_gap`,
-`a_slow_server_gets_no_tunnel_and_one_that_refuses_its_proxy_gets_few` and `a_server_resets_a_connection_that_its_peer_has_closed`. The delay of lookups and the rule for late connects have none.
+and `a_server_resets_a_connection_that_its_peer_has_closed`. The delay of lookups and the rule for late connects have none.

@@ -3,7 +3,7 @@
 //! The *proxy* only copies bytes, so the destination authenticates and authorizes the client as usual.
 //!
 //! A server that is late for everybody must not get the tunnels of all its clients too. So none is tried while the direct
-//! connect advances, has no request or is to a slow server, and each that fails delays the next for longer.
+//! connect advances or has no request, and each that fails delays the next for longer.
 //!
 //! A link that drops only large packets passes every handshake. So after a silent connection, the next one counts as open only
 //! once it has passed a large echo. If no tunnel passes it either, the fault is at one end, and a direct connection with
@@ -29,6 +29,8 @@ const CONGESTION_FACTOR_MAX: u32 = 3;
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Precedes each attempt beside a direct connect, so that a link that has recovered is preferred.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
+/// A server that the map calls slow gets a tunnel only after this long without a byte, which precedes `RECONNECT_TIMEOUT`.
+const SLOW_SERVER_DELAY: Duration = Duration::from_secs(9);
 /// The delay after a failed attempt starts at [`ATTEMPT_DELAY`], and doubles up to this.
 const FAILURE_DELAY_MAX: Duration = Duration::from_secs(8);
 /// The bound of a session's concurrent attempts. If more connects are late, the cause is congestion.
@@ -202,8 +204,11 @@ impl ConnectionTask {
     fn is_tunnel_needed(&self, server: ServerId, start_time: Instant) -> bool {
         let routes = &self.dialer.siblings.tunnel_routes;
         let Some(silence) = self.connection.get_unresponsive_time() else { return false };
-        let silence_min = scale_for_congestion(TUNNEL_DELAY).min(start_time.elapsed().saturating_sub(ATTEMPT_DELAY));
-        silence >= silence_min && !routes.is_server_slow(server) && routes.is_attempt_due(server)
+        let silence_min = match routes.is_server_slow(server) {
+            true => SLOW_SERVER_DELAY,
+            false => scale_for_congestion(TUNNEL_DELAY).min(start_time.elapsed().saturating_sub(ATTEMPT_DELAY)),
+        };
+        silence >= silence_min && routes.is_attempt_due(server)
     }
 
     async fn open_tunnel(&self, server: ServerId) -> Option<(TcpStream, Option<ServerId>)> {

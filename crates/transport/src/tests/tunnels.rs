@@ -32,8 +32,8 @@ async fn tunnel_needs_a_valid_credential_and_a_server_of_the_map_and_adds_no_rig
     open_tunnel().await.unwrap_err();
 }
 
-/// Sends requests to `address` for `seconds`, while the map lists it beside a proxy. Returns the count of the tunnel attempts.
-async fn count_tunnel_attempts(address: String, state: ServerState, seconds: u64) -> usize {
+/// Sends requests to `address` for 6 s, while the map lists it beside a proxy. Returns the count of the tunnel attempts.
+async fn count_tunnel_attempts(address: String, state: ServerState) -> usize {
     let proxy = TestServer::start_new_pool();
     proxy.service.reachable_address.set(address.clone()).unwrap();
     let create_entry = |(address, state): (&String, _)| ServerEntry {
@@ -52,18 +52,18 @@ async fn count_tunnel_attempts(address: String, state: ServerState, seconds: u64
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(seconds), repeat_request).await.unwrap_err();
+    tokio::time::timeout(Duration::from_secs(6), repeat_request).await.unwrap_err();
     *proxy.service.tunnel_count.lock()
 }
 
 #[tokio::test]
-async fn a_slow_server_gets_no_tunnel_and_one_that_refuses_its_proxy_gets_few() {
+async fn a_slow_server_gets_no_early_tunnel_and_one_that_refuses_its_proxy_gets_few() {
     let late_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let closed_socket = tokio::net::TcpSocket::new_v4().unwrap();
     closed_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let counts = tokio::join!(
-        count_tunnel_attempts(late_listener.local_addr().unwrap().to_string(), ServerState::Slow, 11),
-        count_tunnel_attempts(closed_socket.local_addr().unwrap().to_string(), ServerState::Up, 6)
+        count_tunnel_attempts(late_listener.local_addr().unwrap().to_string(), ServerState::Slow),
+        count_tunnel_attempts(closed_socket.local_addr().unwrap().to_string(), ServerState::Up)
     );
     assert!(matches!(counts, (0, 0..=3)), "{counts:?}");
 }
