@@ -128,6 +128,8 @@ struct Connection {
     outbox: Outbox<()>,
     requests: Mutex<RequestTable>,
     has_partial_frame: AtomicBool,
+    /// Whether the server's host has accepted a direct connect.
+    has_connected: AtomicBool,
     is_closed: AtomicBool,
     closed: Notify,
     silence: Notify,
@@ -397,6 +399,7 @@ impl Connection {
             outbox: Outbox::new(),
             requests: Mutex::new(requests),
             has_partial_frame: AtomicBool::new(false),
+            has_connected: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             closed: Notify::new(),
             silence: Notify::new(),
@@ -586,8 +589,11 @@ impl ConnectionTask {
             connect_address(proxy_address.unwrap_or(address), credential.claims.role, size).await?;
         self.dialer.siblings.retransmission_bounds.prepare_handshake(&stream);
         set_reset_on_close(&stream, true);
-        // The test of a replacement must not end the silence of the open connection.
-        if proxy_address.is_none() && self.connection.requests.lock().receive_time.is_none() {
+        // The kernel of a paused server also accepts connects. Those that only test a link must not end its silence.
+        if proxy_address.is_none()
+            && self.connection.requests.lock().receive_time.is_none()
+            && !self.connection.has_connected.swap(true, Ordering::Relaxed)
+        {
             let mut requests = self.connection.requests.lock();
             self.record_answer(requests.outstanding.find_first_send_time());
             requests.wait_start_time = Instant::now();
