@@ -31,18 +31,39 @@ Both failed reads had the third cause. In the refused commits, the stopped rack 
 With that fix and the [one rule for timeouts](../../one-timeout-rule.md), nine further runs passed: 5.5 s at a spread of 0; stopped, 12.4, 14.1 and 14.4 s at 3, and 18.2 s at 10; stopped and throttled, 23.0 s at 10
 and 27.5 s at 30; starved with a burst at 10, 14.0 s, and 12.1 s beside a stopped rack.
 
-## Open: it still fails on several machines
+## On several machines
 
-With all these fixes, 512 servers on eight machines were killed 6 s into a checkpoint of a quarter of the full job, and started 3 s later. **The job failed**: groups were unserved for 30 s, waiting for the pool service
-or copying their index, while clients made 1.2 million connects. By the servers' logs, the start itself was no cause: a leader was elected 3 s after the first start, and all but four servers had registered 3 s later.
-But the leader changed 9 s after that election and twice more, and 12 s after the first change 59 servers were marked down. The probable cause is the overload by reconnecting clients and failovers, which one host did not reproduce.
-That is not confirmed, and no fix was tried.
+With all these fixes, a job of 10,000 ranks on 16 machines still failed when its 512 servers on eight others were killed 6 s into a checkpoint, and started 3 s later.
+
+**Questions.** What loads the server machines after such a restart? Does the job survive with the fixes? One host cannot show it: it loses no packets, and its ranks take the servers' cores.
+
+**Causes and fixes**, from each machine's counters per second. A machine passes only about 50,000 packets per second.
+- Every waiting stripe, report and map poll redialled on its own schedule, and a map fetch tried all candidates. Starting servers got 90,000 connects per second, each with a signature, and took 9 s to elect a leader.
+  A client now repeats a refused connect after half of the refusals' duration, and at most after 8 ms per server of the pool. Once 16 were refused and none is open, all addresses share that delay (`connector/redials.rs`).
+- Failure detection sustained the overload. Each server ran up to 32 investigations of reported or random peers, with pings, relays and connects: up to 240,000 datagrams and 10,000 connects per second, even after most ranks had failed.
+  While the pool is congested, reports and random probes now start no check beside two running ones, and no test of large packets, whose finding was discarded anyway.
+- Refusals used up the timeout although the groups advanced. A wait now deducts the time until the last sign of an advancing start, up to three timeouts (`session/src/pool_start.rs`).
+
+| run | stolen from the servers, % | registered; all groups served, in s after the kill | verdicts of down | checkpoint |
+|---|---|---|---|---|
+| before | 4 | 9 for all but four; not within 30 | 59 | **failed** |
+| before | 20 in the first checkpoint | 16 for all but 25; only 280 of 512 within 70 | 175 | **failed** |
+| with the fixes | 15 | 7; 28 | 0 | 51 s, against 18 s for the first |
+| with the fixes | 4 | 6; 12 | 0 | 32 s, against 14 s |
+| with the fixes, [at full size](../../main-job-time.md) | 20 | 7; 20 | 0 | 41 s, against 26 s |
+
+The fixes were measured only together, and no passing run needed the third. The second passing run continued with a stopped rack and a verified restart. During that rack's rebuild, one running server reported its own link as flapping, and was down for seconds.
+
+**Cost.** A client resumes up to half of the outage's duration later: on average at most 4 s with 512 servers, and 0.14 s with 18. In a congested pool, a fault that only reports reveal is found later.
+A call that must fail while servers keep restarting takes up to four timeouts.
+
+**What remains.** The ranks still opened over 300,000 connections per second for the first 3 s after the kill, and 40,000 afterwards. Their stores resume before the groups serve, and delay the failovers.
+No rule forbids a verdict during a start: the fixes only remove the overload that caused them. The time until a server has registered still counts in full.
+
+**Tests.** `refused_connects_become_rare_at_one_address_and_at_many_and_end_with_the_outage` and `a_start_of_servers_uses_no_timeout_while_it_advances_and_at_most_three_are_deducted`. The bound of the checks has none.
 
 ## Three late voters
 
 With the leader and two more voters late, of 24 servers, the slowest step took 23 to 25 s at 1.3 s, before and after. At 2 s it failed before, and now takes 32 to 33 s. At 3 s it still fails.
 An entry takes about two round trips, probably because openraft has one append in flight per voter, and beyond its lease of 3.5 s a leader accepts none. Omitting the confirmation before a verdict on lateness saved about 1 s.
 Pipelined appends were not tried. The test is `three_late_voters_fail_no_call`.
-
-**Questions for many machines.** What loads the server machines after such a restart, and which step of a failover waits? Does the job survive with the fixes?
-One host cannot show it: it loses no packets, and its ranks take the servers' cores.
