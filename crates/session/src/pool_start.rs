@@ -1,12 +1,12 @@
 //! The signs that restarted servers are advancing towards service, without I/O.
 //!
-//! A start begins with a map in which a server has a new incarnation. During it, each further map is a sign, as is a group
+//! A start begins once most reachable servers have new incarnations. During it, each further map is a sign, as is a group
 //! that refuses for a new reason, or answers after a refusal. All times are the session's active time.
 
 use std::time::Duration;
 
-use epochstore_protocol::GroupId;
-use foldhash::HashMap;
+use epochstore_protocol::{GroupId, ServerId};
+use foldhash::{HashMap, HashSet};
 
 use crate::timeout::DEDUCTED_TIMEOUT_COUNT_MAX;
 
@@ -21,15 +21,34 @@ pub(crate) struct PoolStart {
     end_time: Duration,
     end_time_max: Duration,
     refusal_reasons: HashMap<GroupId, Vec<String>>,
+    /// The servers that have restarted since the last start, each within one timeout of the previous one.
+    restarted_servers: HashSet<ServerId>,
+    last_restart_time: Duration,
 }
 
 impl PoolStart {
-    pub fn record_map(&mut self, now: Duration, timeout: Duration, has_restarted_server: bool) {
-        if has_restarted_server {
+    pub fn record_map(
+        &mut self,
+        now: Duration,
+        timeout: Duration,
+        restarted_servers: &[ServerId],
+        reachable_count: usize,
+    ) {
+        if now.saturating_sub(self.last_restart_time) > timeout {
+            self.restarted_servers.clear();
+        }
+        for &server in restarted_servers {
+            if self.restarted_servers.insert(server) {
+                self.last_restart_time = now;
+            }
+        }
+        let is_start = !restarted_servers.is_empty() && 2 * self.restarted_servers.len() > reachable_count;
+        if is_start {
+            self.restarted_servers.clear();
             self.end_time_max = now.saturating_add(timeout.saturating_mul(DEDUCTED_TIMEOUT_COUNT_MAX));
             self.refusal_reasons.clear();
         }
-        if has_restarted_server || now < self.end_time {
+        if is_start || now < self.end_time {
             self.record_progress(now, timeout);
         }
     }
@@ -71,9 +90,11 @@ mod tests {
     #[test]
     fn only_a_new_reply_of_a_refusing_group_during_a_start_is_progress() {
         let (mut start, timeout) = (PoolStart::default(), Duration::from_secs(30));
-        start.record_map(Duration::from_secs(1), timeout, false);
+        for _ in 0..3 {
+            start.record_map(Duration::from_secs(1), timeout, &[ServerId(0)], 5);
+        }
         assert_eq!(start.progress_time, Duration::ZERO);
-        start.record_map(Duration::from_secs(2), timeout, true);
+        start.record_map(Duration::from_secs(2), timeout, &[ServerId(1), ServerId(2)], 5);
         // The time, the group, its refusal, and the expected time of the last progress.
         for (seconds, group, reason, expected) in [
             (3, 0, Some("seal"), 2),

@@ -43,6 +43,7 @@ With all these fixes, a job of 10,000 ranks on 16 machines still failed when its
 - Failure detection sustained the overload. Each server ran up to 32 investigations of reported or random peers, with pings, relays and connects: up to 240,000 datagrams and 10,000 connects per second, even after most ranks had failed.
   While the pool is congested, reports and random probes now start no check beside two running ones, and no test of large packets, whose finding was discarded anyway.
 - Refusals used up the timeout although the groups advanced. A wait now deducts the time until the last sign of an advancing start, up to three timeouts (`session/src/pool_start.rs`).
+  At first, any server's restart began a start. One in a restart loop then extended unrelated failing calls to four timeouts, which `new_maps_extend_failing_call` found. Most servers must now have restarted. The runs below preceded that change.
 
 | run | stolen from the servers, % | registered; all groups served, in s after the kill | verdicts of down | checkpoint |
 |---|---|---|---|---|
@@ -52,10 +53,10 @@ With all these fixes, a job of 10,000 ranks on 16 machines still failed when its
 | with the fixes | 4 | 6; 12 | 0 | 32 s, against 14 s |
 | with the fixes, [at full size](../../main-job-time.md) | 20 | 7; 20 | 0 | 41 s, against 26 s |
 
-The fixes were measured only together, and no passing run needed the third. The second passing run continued with a stopped rack and a verified restart. During that rack's rebuild, one running server reported its own link as flapping, and was down for seconds.
+The fixes were measured only together, and no passing run needed the third. The second passing run continued with a stopped rack and a verified restart. During that rack's rebuild, one running server reported its own link as flapping, and was marked down.
 
 **Cost.** A client resumes up to half of the outage's duration later: on average at most 4 s with 512 servers, and 0.14 s with 18. In a congested pool, a fault that only reports reveal is found later.
-A call that must fail while servers keep restarting takes up to four timeouts.
+A call that must fail after a restart of most servers takes up to four timeouts.
 
 **What remains.** The ranks still opened over 300,000 connections per second for the first 3 s after the kill, and 40,000 afterwards. Their stores resume before the groups serve, and delay the failovers.
 No rule forbids a verdict during a start: the fixes only remove the overload that caused them. The time until a server has registered still counts in full.

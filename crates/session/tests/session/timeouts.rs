@@ -150,7 +150,7 @@ async fn revocation_ends_calls_to_a_failed_server_that_the_cached_map_lists() {
     }
 }
 
-/// Calls the unserved group 0, whose leader restarts after half a timeout. Afterwards the map changes until `advancing_duration`,
+/// Calls the unserved group 0, and restarts all servers after half a timeout. Afterwards the map changes until `advancing_duration`,
 /// and the group serves from `unserved_duration` on. Returns the result and its duration in timeouts.
 async fn call_starting_group(advancing_duration: Duration, unserved_duration: Duration) -> (Result<GroupReply>, f64) {
     let (pool, session) = start_pool().await;
@@ -159,7 +159,9 @@ async fn call_starting_group(advancing_duration: Duration, unserved_duration: Du
     let get_duration = || session.get_active_time() - start_time;
     let start_group = async || -> Infallible {
         pool.wait_until(|_| get_duration() > TIMEOUT / 2).await;
-        pool.lock_state().change_server(leader, |entry| entry.incarnation.0 += 1);
+        for server in (0..5).map(ServerId) {
+            pool.lock_state().change_server(server, |entry| entry.incarnation.0 += 1);
+        }
         loop {
             session.refresh_map().await.unwrap();
             sleep(TIMEOUT / 4).await;
