@@ -59,3 +59,4 @@ Lookups now wait longer for their leader while handshakes are late, which did no
 A server resets a connection that its peer has closed, because a job's end left thousands of sockets per machine retransmitting their closes for seconds. That gain was not measured.
 
 With 94862fdd and 512 servers, a kill of all servers 6 s into a checkpoint, and their start 3 s later, **failed the job**. All had registered within about 10 s, but the ranks opened 1.2 million connections, 59 verdicts marked servers down, and some groups were not served for 30 s.
+That has [since been fixed](bugs/pool/restart-under-load.md#on-several-machines), and the [restart at full size](main-job-time.md) then took 29 s.
