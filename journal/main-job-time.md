@@ -4,7 +4,7 @@
 
 **Why many machines.** One host allows 32,768 threads, and the job needs 80,000. The tail needs unequal machines that ranks and servers do not share.
 
-**Answers.** The one run of 8709442d **completed without a failed call, and its restart verified all 307 GB**. Only the stopped rack was marked down. The phases took 2.1 to 3.6 times the limit, and the restart 29 s, where no [earlier run](#earlier-runs-on-other-machines) of this layout since 0.6.0 had completed it.
+**Answers.** The one run of 8709442d **completed without a failed call, and its restart verified all 307 GB**. Only the stopped rack was marked down. The phases took 2.1 to 3.6 times the limit, and the restart 29 s, which [three earlier runs](#earlier-runs-on-other-machines) had not completed.
 It is one run, and the machines differ between runs: [the same fault at a quarter of the size](bugs/pool/restart-under-load.md#on-several-machines) cost 18 s on some and 34 s on others. Incompressible bytes were not run again.
 
 **Method.** A release build without link-time optimization ran 625 ranks on each of 64 machines, and 16 servers in one fault domain on each of 32. Every machine had 8 virtual cores and 32 GiB. Those cores also
@@ -39,7 +39,7 @@ The readers' bytes and the servers' downtime are not counted.
 
 The shares are means over the transfer, until 90% of the client machines had finished. Sending counts as kernel time, and *stolen* time went to other tenants. Idle client machines wait for servers' grants and replies.
 
-In checkpoint 2, all servers had registered 7 s after the kill. Half of the groups were served after 9 s, and all after 20 s. The ranks sent 46 GB a second time.
+In checkpoint 2, all servers had registered 7 s after the kill. Half of the groups were served after 9 s, and all after 20 s. The ranks sent 46 GB more than in checkpoint 1.
 
 ## Targets
 
