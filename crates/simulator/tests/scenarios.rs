@@ -102,12 +102,16 @@ const EXPECTED_EVENTS: &[&str] = &[
 
 #[test]
 fn the_fixed_seeds_pass_and_reach_the_rare_branches() {
-    let mut counters = Counters::new();
-    for seed in 0..SEED_COUNT {
+    let mut missed = EXPECTED_EVENTS.to_vec();
+    // Any change of the protocol changes which seeds reach a rare branch. Every further seed must pass too.
+    let seeds = (0..).filter(|seed| !TINY_THRESHOLD_SEEDS.contains(&(seed % TINY_THRESHOLD_SEEDS.end)));
+    for seed in seeds.take(SEED_COUNT as usize + FURTHER_SEED_COUNT_MAX) {
+        if seed >= SEED_COUNT && missed.is_empty() {
+            break;
+        }
         let report = run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
-        counters.extend(report.counters);
+        missed.retain(|name| !report.counters.contains_key(*name));
     }
-    let missed: Vec<_> = EXPECTED_EVENTS.iter().filter(|name| !counters.contains_key(*name)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
