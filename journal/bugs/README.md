@@ -247,8 +247,10 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [late-votes](network/late-votes.md): A commit across groups never finished beside a late index replica.
 - [loss-evicts-readers](network/loss-evicts-readers.md): Packet loss made servers close their readers' connections.
 - [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
+- [no-tunnel-to-slow-server](network/no-tunnel-to-slow-server.md): A client's broken link to a slow server failed reads.
 - [partial-link-faults](network/partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [queued-datagrams](network/queued-datagrams.md): A local queue made healthy servers exclude themselves.
+- [repeated-connects-count-as-queue](network/repeated-connects-count-as-queue.md): A read beside paused holders failed only after four timeouts.
 - [restart-decodes-without-bound](network/restart-decodes-without-bound.md): A busy restart decoded around running holders without a bound.
 - [retry-timer](network/retry-timer.md): A long or suspended call failed at its first conflict.
 - [server-mtu-fault](network/server-mtu-fault.md): A server whose link dropped only large packets stopped all writes.
