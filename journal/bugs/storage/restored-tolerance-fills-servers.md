@@ -17,4 +17,6 @@ repaired and moved fragments until it has compared itself with its peers, and fo
 
 **Open.** The dead fragments of those rewrites can fill the other servers of a fuller pool, probably because compaction lags. A holder cannot tell these rewrites from aggregation, which must not wait.
 
-**Tests.** The cases `partial_reintegration_fills_servers` and `rebuild_fills_ninth_rack`. `nine_racks_fill_remaining_servers` is expected to fail.
+The verdict also races with the rebuild: on a loaded host, a remaining server filled first.
+
+**Tests.** The case `partial_reintegration_fills_servers`. `rebuild_fills_ninth_rack` and `nine_racks_fill_remaining_servers` can fail.
