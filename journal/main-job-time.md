@@ -84,3 +84,7 @@ In the restart, the last two client machines were themselves starved, with 49% a
 
 Those of the fields with f4d18d06 [fetched 3.9 times the stored bytes](bugs/network/restart-decodes-without-bound.md), with up to 7.5 million retransmissions. For 40 s of run 3, twelve server machines sent only 11 to 44 MB/s.
 Servers [closed over 51,000 connections](bugs/network/loss-evicts-readers.md) for the memory of unsent replies, and the pool service's [leadership changed about 220 times](bugs/pool/election-storm.md).
+
+## A second run
+
+**Question.** After 8709442d, tunnels to slow servers returned, and the rules for connects and for timeouts during a start changed. Does the same job still complete? One host cannot show the load of 40,000 ranks' tunnels.
