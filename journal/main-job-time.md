@@ -5,7 +5,7 @@
 **Why many machines.** One host allows 32,768 threads, and the job needs 80,000. The tail needs unequal machines that ranks and servers do not share.
 
 **Answers.** The one run of 8709442d **completed without a failed call, and its restart verified all 307 GB**. Only the stopped rack was marked down. The phases took 2.1 to 3.6 times the limit, and the restart 29 s, which [three earlier runs](#earlier-runs-on-other-machines) had not completed.
-It is one run, and the machines differ between runs: [the same fault at a quarter of the size](bugs/pool/restart-under-load.md#on-several-machines) cost 18 s on some and 34 s on others. Incompressible bytes were not run again.
+[A second run](#a-second-run) of a later commit completed too. The machines differ between runs: [the same fault at a quarter of the size](bugs/pool/restart-under-load.md#on-several-machines) cost 18 s on some and 34 s on others. Incompressible bytes were not run again.
 
 **Method.** A release build without link-time optimization ran 625 ranks on each of 64 machines, and 16 servers in one fault domain on each of 32. Every machine had 8 virtual cores and 32 GiB. Those cores also
 run the network's software tunnels, and other tenants took up to 61% of a machine's time. All ranks define 400 variables, and put 19,200 bytes in each. Beside later checkpoints, 512 readers read a quarter of the preceding one.
@@ -88,3 +88,16 @@ Servers [closed over 51,000 connections](bugs/network/loss-evicts-readers.md) fo
 ## A second run
 
 **Question.** After 8709442d, tunnels to slow servers returned, and the rules for connects and for timeouts during a start changed. Does the same job still complete? One host cannot show the load of 40,000 ranks' tunnels.
+
+**Answer.** Yes. 8ad988c4 ran the same job once, on other machines. No call failed, and the restart verified all 307 GB. Plain TCP was not measured there, so the table has no limit.
+
+| Times in seconds | Checkpoint 1 | 2: readers, all servers restarted | 3: readers, rack stopped | Restart, rack down |
+|---|---|---|---|---|
+| **Total** | **20.7** | **48.1** | **22.3** | **42.1** |
+| Begin; defines; transfer; commit | 0.4; 1.3; 18.2; 0.9 | 0.3; 1.0; 44.1; 2.7 | 1.5; 0.9; 16.7; 3.3 | |
+| Transfer, single ranks: 50%; 90%; 99% | 13; 16; 16 | 26; 31; 39 | 13; 16; 16 | 30; 40; 41 |
+| GB that the ranks sent or received | 110 | 156 | 109 | 245 |
+| Readers: total; a get's median; its slowest 1% | | 90; 0.37; 20.8 | 58; 0.37; 6.2 | |
+
+The restart was slower than in the first run, and fetched 2.5 times the stored bytes. One run each cannot separate the changes from the machines.
+Between checkpoints 2 and 3, **two running racks were marked down** for 1 to 2 s each, one after the other. Whether their machines had stalled is unknown.
