@@ -37,6 +37,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [index-shard-claims](checkpoints/index-shard-claims.md): A reader waited for a paused reader.
 - [killed-keep](checkpoints/killed-keep.md): A killed `checkpoint keep` showed a count that a delayed deletion ignored; open for read-only credentials.
 - [late-close](checkpoints/late-close.md): A live rank's close that took 5 s lost the checkpoint.
+- [late-space-of-killed-job](checkpoints/late-space-of-killed-job.md): The space of a killed job can return too late.
 - [open-of-deleted-checkpoint](checkpoints/open-of-deleted-checkpoint.md): An open succeeded for a checkpoint that retention had just deleted.
 - [overwritten-strings](checkpoints/overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](checkpoints/own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
