@@ -20,6 +20,8 @@ ValueT = TypeVar("ValueT")
 
 # The character after `INTERNAL_PREFIX`, in the order of the markers that store these keys in a directory.
 INTERNAL_KINDS = "gsd"
+# At a URL, the value of a generation key that was put with the clearing of boundary chunks. Others are empty.
+CLEARED_GENERATION = b"cleared"
 # Exists with a directory's shape marker. It cannot be opened, and has no contents, which a quota would refuse.
 SHAPE_FLAG_NAME = "unfinished-zarr-resize"
 ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from zarr import AsyncArray
 
+from epochstore._zarr_calls import CLEARED_GENERATION
 from epochstore._zarr_deletion import format_prefix
 from epochstore._zarr_transactions import Transaction, format_generation_key, format_shape_marker_key
 from epochstore._zarr_updates import ConditionalStore, Updates
@@ -105,7 +106,9 @@ async def clear_outer_elements(transaction: Transaction, array: AsyncArray[Any],
     await delete_outer_chunks(outer, array.shape)
     # The deletions have their own commit, because a quota may refuse the writes that follow.
     await asyncio.to_thread(transaction.commit_updates)
-    await clear_truncated_elements(outer, array.shape)
+    if await clear_truncated_elements(outer, array.shape) and transaction.store._find_shape_flag_key(array.path):
+        # A file copy may have read those chunks, and a reverted append changes no document.
+        transaction.updates[format_generation_key(array.path)] = memoryview(CLEARED_GENERATION)
     transaction.marker = transaction.updates[key] = None
     await asyncio.to_thread(transaction.commit_updates)
     transaction.conditions = conditions | {key: None}
@@ -126,10 +129,13 @@ def _iter_outer_chunks(array: AsyncArray[Any], shape: tuple[int, ...]) -> Iterat
         yield from itertools.product(*inner[:axis], outer[axis][len(inner[axis]) :], *outer[axis + 1 :])
 
 
-async def clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...]) -> None:
-    """Reset the elements beyond `shape` in the chunks that remain, because later writes to those chunks keep them."""
+async def clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...]) -> bool:
+    """Reset the elements beyond `shape` in the chunks that remain, because later writes to those chunks keep them.
+
+    Return whether those chunks have room for any.
+    """
     if not array.size:
-        return
+        return False
     chunk_shape = array.shards or array.chunks
     ends = [min(old, -(-new // chunk) * chunk) for old, new, chunk in zip(array.shape, shape, chunk_shape, strict=True)]
     fill_value = np.zeros((), array.dtype) if array.metadata.fill_value is None else array.metadata.fill_value
@@ -137,3 +143,4 @@ async def clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...
         if length < ends[axis]:
             region = tuple(slice(length if index == axis else 0, end) for index, end in enumerate(ends))
             await array.setitem(region, fill_value)
+    return ends != [*shape]

@@ -260,7 +260,6 @@ def test_copy_during_an_append_is_refused(run: epochstore.Run, layout: str) -> N
         file_system.copy("data.zarr", "copy.zarr", recursive=True)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")
 def test_download_during_a_reverted_append_has_no_outer_elements(run: epochstore.Run, tmp_path: Path) -> None:
     def download_during_append(source: str, target: str, **options: Any) -> None:
         if not source.endswith("c/2/1"):
@@ -275,11 +274,32 @@ def test_download_during_a_reverted_append_has_no_outer_elements(run: epochstore
 
     array, file_system = create_array(open_url_store(run, "data.zarr"), VALUES[INNER_REGION], "chunks"), FileSystem(run)
     download_file = file_system.get_file
-    with mock.patch.object(file_system, "get_file", download_during_append):
-        file_system.get("data.zarr/g/a", str(tmp_path / "a"), recursive=True)
+    # The second append begins with the generation that the first has left.
+    for _ in range(2):
+        with (
+            mock.patch.object(file_system, "get_file", download_during_append),
+            pytest.raises(OSError, match="during the copy"),
+        ):
+            file_system.get("data.zarr/g/a", str(tmp_path / "refused"), recursive=True)
+    file_system.get("data.zarr/g/a", str(tmp_path / "a"), recursive=True)
     copy = zarr.open_array(tmp_path / "a")
     copy.resize(OUTER_SHAPE)
     assert copy[5, 3] == EXPECTED_VALUES[5, 3]
+
+
+def test_download_succeeds_beside_the_first_assignment(run: epochstore.Run, tmp_path: Path) -> None:
+    def assign_and_download(source: str, target: str, **options: Any) -> None:
+        array[4, 2] = VALUES[4, 2]
+        download_file(source, target, **options)
+
+    create_array(open_url_store(run, "data.zarr"), VALUES[INNER_REGION], "chunks")
+    # A file copy has no generation key.
+    file_system = FileSystem(run)
+    file_system.copy("data.zarr", "copy.zarr", recursive=True)
+    array, download_file = zarr.open_array(open_url_store(run, "copy.zarr"), path="g/a"), file_system.get_file
+    with mock.patch.object(file_system, "get_file", assign_and_download):
+        file_system.get("copy.zarr/g/a", str(tmp_path / "a"), recursive=True)
+    np.testing.assert_array_equal(zarr.open_array(tmp_path / "a")[:], VALUES[INNER_REGION])
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/zarr/zarr-local-growth.md")

@@ -46,7 +46,11 @@ A mount's reader that opened the array before a shrink gets `EINVAL` for the tru
 `FileSystem.get` and `copy` now read the versions of the arrays' documents before they list the chunks, and fail with `ESTALE` if one differs at the end. That costs a second listing,
 and also refuses a copy during a change of attributes. Comparing only the shapes would miss a shrink and a growth, and comparing with an epoch would depend on the writers' clocks.
 
+An append that began and was reverted within one call changed no document, so the call could copy its boundary values. At a URL, the commit that ends the clearing of boundary chunks
+now puts the array's generation key with a value of its own, and the copy also compares that key. An assignment creates it empty, which refuses nothing.
+Rewriting the document instead would conflict with changes of attributes, and comparing the chunks' versions would refuse a copy beside any assignment.
+
 **Not covered.** Separate calls, or a copy from a mount, that exclude the flag still copy the outer elements of boundary chunks, and such a copy can overlap the commit of a shape.
-That is external, because it opens each file as a reader does; copy from a snapshot. An append that begins and is reverted within one call changes no document, so the call can copy its boundary values (`test_download_during_a_reverted_append_has_no_outer_elements`).
+That is external, because it opens each file as a reader does; copy from a snapshot.
 
 **Tests.** `zarr_local_growth_after_killed_resize`, `upgraded_zarr_copy_shows_truncated_values`, `zarr_download_mixes_shapes`, `test_zarr_key_copies.py`, and the tests after `shrink_without_clearing` in `test_zarr_deletion.py`.
