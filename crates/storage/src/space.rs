@@ -5,7 +5,7 @@
 //! fragments half of it. Replica records and compaction are never refused here, because deleting data needs both.
 //! Instead, group leaders refuse the commits that grow their state once [`Space::get_log_level`] says so.
 
-use epochstore_protocol::{RetentionPressure, UsageLevel};
+use epochstore_protocol::{FRAGMENT_BYTES_MAX, RetentionPressure, UsageLevel};
 
 use crate::disk::FileSystemSpace;
 use crate::format::SEGMENT_BYTES_MIN;
@@ -28,6 +28,10 @@ const SHORT_AVAILABLE_PERCENT: u64 = 40;
 const HIGH_PRESSURE_AVAILABLE_PERCENT: u64 = 15;
 /// A new segment is at most this fraction of a limit, so that space is freed in small steps.
 const SEGMENT_LIMIT_DIVISOR: u64 = 64;
+/// The smallest segment that the largest fragments fill to 7/8. Only three fit into the next smaller one, which is 3/4.
+const DENSE_SEGMENT_BYTES: u64 = 8 * FRAGMENT_BYTES_MAX as u64;
+// Compaction needs room for two segments in the reserve.
+const _: () = assert!(2 * DENSE_SEGMENT_BYTES <= RESERVE_BYTES_MIN);
 
 /// How urgently dead bytes must be reclaimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -212,11 +216,17 @@ impl Space {
     /// Returns the size of a new segment file, a power of two. Large segments are faster, so it quadruples that of
     /// the head. After a start there is no head, so a target that writes little stays small.
     pub fn choose_segment_bytes(&self, head_bytes: u32, tuning: &Tuning) -> u32 {
-        let limit = self.capacity_bytes.unwrap_or(u64::MAX).min(self.file_system.available_bytes);
+        // Compaction cannot reclaim the end of a segment that is too short for a fragment. So a small capacity gets dense
+        // segments too, once they are a small part of both the capacity and the data.
+        let get_capacity_limit = |capacity: u64| {
+            let dense_bytes = DENSE_SEGMENT_BYTES.min(capacity / RESERVE_DIVISOR).min(self.used_bytes / 4);
+            dense_bytes.max(capacity / SEGMENT_LIMIT_DIVISOR)
+        };
         let bytes = (4 * u64::from(head_bytes))
             .max(tuning.segment_bytes_min.into())
             .min(tuning.segment_bytes_max.into())
-            .min(limit / SEGMENT_LIMIT_DIVISOR)
+            .min(self.capacity_bytes.map_or(u64::MAX, get_capacity_limit))
+            .min(self.file_system.available_bytes / SEGMENT_LIMIT_DIVISOR)
             .max(SEGMENT_BYTES_MIN.into());
         1 << bytes.ilog2()
     }

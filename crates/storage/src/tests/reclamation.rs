@@ -5,12 +5,13 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, Generation, ReplicaWrite, RetentionPressure, UsageLevel};
+use epochstore_protocol::{Error, FRAGMENT_BYTES_MAX, Generation, ReplicaWrite, RetentionPressure, UsageLevel};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::fixture::*;
 use crate::disk::{Disk, FileSystemSpace};
+use crate::options::Tuning;
 use crate::space::{Pressure, Space};
 use crate::{Priority, Target};
 
@@ -91,6 +92,26 @@ fn a_full_target_refuses_clients_first_and_recovers_after_scattered_deletes() {
     let (target, replicas) = fixture.open_target();
     verify_fragments(&target, (1..total_count).step_by(2).chain(1000..1150), FRAGMENT_BYTES);
     assert!(replicas == [replica]);
+}
+
+#[test]
+fn the_largest_fragments_fill_over_three_quarters_of_a_small_capacity() {
+    // The checksums make a fragment longer than a power of two.
+    const LENGTH: usize = FRAGMENT_BYTES_MAX as usize + 512;
+    const CHECKPOINT_FRAGMENT_COUNT: u32 = 66;
+    let mut fixture = Fixture::new();
+    fixture.options.capacity_bytes = Some(128 << 20);
+    fixture.tuning.segment_bytes_max = Tuning::default().segment_bytes_max;
+    let (target, _) = fixture.open_target();
+    let get_numbers = |step: u32| step * CHECKPOINT_FRAGMENT_COUNT..(step + 1) * CHECKPOINT_FRAGMENT_COUNT;
+    for step in 0..5 {
+        get_numbers(step).for_each(|number| store_fragments(&target, number..=number, LENGTH));
+        if step >= 2 {
+            get_numbers(step - 2).for_each(|number| delete_fragment(&target, number));
+        }
+    }
+    verify_fragments(&target, get_numbers(3).chain(get_numbers(4)), LENGTH);
+    assert!(fixture.measure_file_bytes() <= 128 << 20);
 }
 
 #[test]
