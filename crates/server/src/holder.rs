@@ -109,7 +109,7 @@ impl DataPlane {
         let (holder, maintenance, grants) = (self.instance, self.maintenance.clone(), self.grants.clone());
         let target_count = self.targets.len() as u16;
         let on_durable = move |mut result: Result<()>| {
-            if let Err(Error::NoSpace(message)) = &mut result {
+            if let Err(Error::NoSpace(message) | Error::ReclaimingSpace(message)) = &mut result {
                 maintenance.handle_refused_store(copy);
                 if is_client && maintenance.is_reclaiming_space() {
                     result = Err(Error::ReclaimingSpace(std::mem::take(message)));

@@ -128,7 +128,8 @@ impl Target {
     }
 
     /// Waits for buffer space, copies `bytes` and returns. `on_durable` then gets the outcome exactly once: `Ok` when
-    /// the fragment is durable and readable, `NoSpace`, `InvalidArgument`, or the target's failure.
+    /// the fragment is durable and readable, `NoSpace`, `InvalidArgument`, or the target's failure. While compaction has
+    /// work left, a client's fragment gets `ReclaimingSpace` instead of `NoSpace`.
     ///
     /// A fragment that is already stored is replaced, and keeps the higher generation.
     pub async fn store_fragment(
@@ -230,7 +231,11 @@ impl Target {
             let is_settled = self.shared.inventory.lock().segments.settled_pressure >= Some(space.get_pressure());
             let is_final = is_settled && self.shared.staged_bytes.load(Ordering::Relaxed) == 0;
             if is_final || first_attempt_at.get_or_insert_with(Instant::now).elapsed() > COMPACTION_TIMEOUT {
-                return Err(Error::NoSpace(format!(
+                // In a full file system, compaction may lack the room to finish.
+                let is_compacting = !is_settled && !self.shared.is_allocation_refused.load(Ordering::Relaxed);
+                let is_temporary = is_compacting && priority == Priority::Client;
+                let make_error = if is_temporary { Error::ReclaimingSpace } else { Error::NoSpace };
+                return Err(make_error(format!(
                     "target {} has {available_bytes} bytes of disk space available for a fragment of {length} bytes; \
                      it uses {} bytes, of which {} are log space",
                     self.shared.disk.path.display(),

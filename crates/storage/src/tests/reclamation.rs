@@ -95,6 +95,31 @@ fn a_full_target_refuses_clients_first_and_recovers_after_scattered_deletes() {
 }
 
 #[test]
+fn a_refusal_is_not_final_while_compaction_has_work_left() {
+    let mut fixture = create_small_fixture();
+    // Even under critical pressure, no pass begins during the test.
+    fixture.tuning.compaction_delay = 1000 * TIMEOUT;
+    let (target, _) = fixture.open_target();
+    let mut replica = create_replica(&target, 0, generate_bytes(0, 100));
+    let (is_finished, bytes) = (AtomicBool::new(false), generate_bytes(0, FRAGMENT_BYTES));
+    store_fragments(&target, 0..100, FRAGMENT_BYTES);
+    (0..100).step_by(2).for_each(|number| delete_fragment(&target, number));
+    let refusal = thread::scope(|scope| {
+        // Each batch wakes the waiting store, as those of a slow compaction do.
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                append_record(&target, &mut replica, generate_bytes(1, 100));
+                thread::sleep(Duration::from_millis(200));
+            }
+        });
+        let refusal = (100..2000).find_map(|number| store_fragment(&target, number, 1, &bytes).err());
+        is_finished.store(true, Ordering::Relaxed);
+        refusal
+    });
+    assert!(matches!(refusal, Some(Error::ReclaimingSpace(_))), "{refusal:?}");
+}
+
+#[test]
 fn the_largest_fragments_fill_over_three_quarters_of_a_small_capacity() {
     // The checksums make a fragment longer than a power of two.
     const LENGTH: usize = FRAGMENT_BYTES_MAX as usize + 512;
