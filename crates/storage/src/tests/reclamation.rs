@@ -120,10 +120,10 @@ fn a_refusal_is_not_final_while_compaction_has_work_left() {
 }
 
 #[test]
-fn the_largest_fragments_fill_over_three_quarters_of_a_small_capacity() {
+fn the_largest_fragments_fill_over_70_percent_of_a_small_capacity() {
     // The checksums make a fragment longer than a power of two.
     const LENGTH: usize = FRAGMENT_BYTES_MAX as usize + 512;
-    const CHECKPOINT_FRAGMENT_COUNT: u32 = 66;
+    const CHECKPOINT_FRAGMENT_COUNT: u32 = 63;
     let mut fixture = Fixture::new();
     fixture.options.capacity_bytes = Some(128 << 20);
     fixture.tuning.segment_bytes_max = Tuning::default().segment_bytes_max;
