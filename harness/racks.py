@@ -95,7 +95,7 @@ def create_racked_pool(pool: LocalPool, racks: Sequence[int]) -> list[Process]:
     specifications = [f"{address}@rack{rack}" for address, rack in zip(addresses, racks, strict=True)]
     pool.run_command("pool", "create", "--output", pool.directory, "--data-dir", "data", *specifications)
     for index, address in enumerate(addresses):
-        # The capacity keeps the segment files at their minimum size.
+        # The capacity keeps the segment files small.
         settings = {"key_file": "../server-key.toml", "directories": ["data"], "listen": address, "capacity": "128MiB"}
         servers.write_configuration(index, **settings)
         servers.start_servers([index])

@@ -1,12 +1,27 @@
-# The space of a killed job can return too late
+# Three checkpoints took a whole small target
 
-**Found by** a run of all tests on a loaded host.
+**Found by** runs of all tests on a loaded host.
 
-**Symptom.** The first checkpoint after a killed job failed with `NoSpace`, although the live data took a third of the capacity. With three copies of the case on four cores, 1 of 12 runs failed,
-and so did 1 of 12 with 2a6f125a. At higher loads, about a third failed.
+**Symptom.** With `capacity = 128MiB` and checkpoints of 32 MiB per server, the third one sometimes got `NoSpace`: after a killed job, or in every
+repetition for 45 s after a reader had closed an old checkpoint.
 
-**Probable cause,** by reading. A write repeats a refusal for lack of space for a fixed 5 s, and the [reclamation](../../space-of-killed-jobs.md) can take longer.
+**Wrong guess.** The first entry blamed a reclamation that outlasts the client's 5 s of retries. But the old checkpoint and the killed job's fragments were gone.
 
-**Open.** No fix was tried. A longer limit would only move the threshold; the refusal should say whether space is still being freed.
+**Cause.** Such a target had segments of 2 MiB. A long unit's fragment has 512 KiB and its checksums, so only three fit, and compaction cannot reclaim the rest.
+The 96 MiB therefore took 118 or 120 MiB, depending on the order in which fragments arrived, and a client is refused at 120.
 
-**Test.** `restart_after_kill_gets_no_space`, which can fail.
+**Fix.** From 128 MiB of capacity and 16 MiB of data on, segments have 4 MiB. The reserve of 8 MiB then holds two, as in every larger target. The same checkpoints take 108 to 112 MiB.
+
+RATES
+
+**Rejected.**
+
+| option | reason |
+|---|---|
+| Punch a hole into a sealed segment's end | The files' lengths would exceed the capacity, and a free segment would no longer be allocated space. |
+| Segments slightly above a power of two | It helps only incompressible data, and other lengths pack worse. |
+| Count the head's room as available | It gains under 2 MiB. |
+
+**Cost.** Such a target frees space in steps of 4 MiB. A smaller one can still lose a quarter.
+
+**Tests.** `the_largest_fragments_fill_over_70_percent_of_a_small_capacity`, and the cases `restart_after_kill_gets_no_space` and `retention_needs_successful_commit`.
