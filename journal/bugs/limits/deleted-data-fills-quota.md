@@ -12,6 +12,7 @@ A holder that refuses a store has a leader do so, by `EndHistoryWindow`. The cli
 **Rejected.** Holders asking for a horizon at their clock's time, which no group has closed.
 
 **Cost.** A refused write ended the history window even if it did not fit afterwards, until [a later fix](oversized-write-ends-window.md).
-If reclamation takes over 5 s, the first write still fails.
+If reclamation takes over 5 s, the first write still fails. A full disk answers `ReclaimingSpace` meanwhile, but a quota's refusal would need
+the state of every group. That was not built.
 
 **Tests.** The case `deleted_data_fills_quota`.
