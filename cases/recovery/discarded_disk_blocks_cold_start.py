@@ -19,7 +19,8 @@ def put_arrays(pool, text, container="run"):
         pool.run_command("put", f"{container}/array-{index}", "-", input=text)
 
 
-def check_behaviour(pool, discarded_restart_count=0):
+def start_discarded_disk(pool, discarded_restart_count=0):
+    """Restore a backup, write and stop. Then start only server 0, with a disk from the discarded history."""
     servers = ServerProcesses(pool)
     pool.run_command("container", "create", "run", "--history-window", "1h")
     put_arrays(pool, "backup")
@@ -52,7 +53,10 @@ def check_behaviour(pool, discarded_restart_count=0):
     start_count = servers.read_log(0).count("listening")
     servers.start_servers([0])
     wait_until(lambda: servers.read_log(0).count("listening") > start_count, 30)
-    servers.start_servers(range(1, pool.server_count))
+    return servers
+
+
+def verify_arrays(pool, servers):
     result = pool.run_command("wait", "--timeout", 45, check=False)
     cause = servers.read_log(1).rpartition("cause=")[2][:170].strip()
     assert_true(
@@ -70,6 +74,12 @@ def check_behaviour(pool, discarded_restart_count=0):
         f"with health={pool.get_status()['health']}",
     )
     return "every array has its acknowledged contents"
+
+
+def check_behaviour(pool, discarded_restart_count=0):
+    servers = start_discarded_disk(pool, discarded_restart_count)
+    servers.start_servers(range(1, pool.server_count))
+    return verify_arrays(pool, servers)
 
 
 if __name__ == "__main__":

@@ -19,4 +19,4 @@ voters could start without surveying a voter's server that had answered within t
 leaders, it still counts as evidence. The message then names its server.
 
 **Tests.** The cases `discarded_disk_has_newer_map` and `discarded_disk_blocks_cold_start`. The latter now starts the disk's server first,
-because it passed by chance otherwise. The refusal of `pool recover` has no test.
+because it passed by chance otherwise. `recovery_refuses_discarded_disk` shows the refusal of `pool recover`.
