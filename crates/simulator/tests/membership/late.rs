@@ -133,6 +133,8 @@ fn lateness_marks_as_many_units_as_may_fail_and_half_of_all_if_it_lasts() {
             run_late_servers(&mut pool, end_time, &queues, &format!("seed={seed}"));
             let failure_kinds = Vec::from_iter(pool.exclusions.iter().map(|(_, failure_kind)| *failure_kind));
             assert_eq!(failure_kinds, vec![FailureKind::Late; expected_count], "seed={seed}");
+            // More down servers than parities could make stripes unreadable.
+            assert!(queues.iter_late_servers().all(|server| !pool.is_down(server)), "seed={seed}");
         }
     }
 }
