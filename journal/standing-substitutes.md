@@ -48,8 +48,7 @@ A substitute is a member, so it did not search for the copies that relocations l
 ## Costs and limits
 
 - A new leader that has been slow or in maintenance does not know of earlier returns, so a substitute can keep under half of a share until that leader is reintegrated.
-- The simulator's audit accepts any fragment on a substitute. Requiring the old rule for stripes without a writer's move passed the fixed seeds while every new leader vacated. It failed for seeds 100, 100000004, 200000008
-  and 300000008 after that was limited and other changes were merged, also if groups with a recovered leader were exempt. So some narrow stripes stay on substitutes, for an unknown cause.
+  Any other new leader waits while a regular member is slow. A weight often changes the leader too. See [the simulator's check](bugs/pool/substitutes-not-vacated.md).
 - A return or a failover also moves back what writers have moved in that group, once the pool is idle.
 - A server that was slow or in maintenance gets no fragment back, so the bound does not cover what stands for it.
 - A group logs its members, and restarts its rebuild, when a substitute's entry changes too. Holders are compared with the index only if they have fragments.

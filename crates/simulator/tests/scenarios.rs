@@ -189,8 +189,21 @@ fn seeds_with_changes_of_the_placement_table_pass() {
         "leader replaced",
         "sweep of a vacated substitute",
         "move refused under client load",
+        "substitute vacated after a return",
+        "substitute vacated after a weight",
     ] {
         assert!(counters.contains_key(format!("table: {event}").as_str()), "no seed reached {event:?}");
+    }
+}
+
+/// An expected failure: see "Costs and limits" in `journal/standing-substitutes.md`.
+#[test]
+#[should_panic(expected = "has left a fragment on a substitute")]
+fn a_new_leader_vacates_substitutes_beside_a_slow_member() {
+    for seed in TABLE_SEEDS.take(FURTHER_SEED_COUNT_MAX) {
+        let report = run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
+        let is_left = report.counters.contains_key("table: substitute not vacated beside a slow member");
+        assert!(!is_left, "seed {seed} has left a fragment on a substitute");
     }
 }
 

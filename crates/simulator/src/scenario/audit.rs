@@ -42,6 +42,16 @@ pub(super) fn count_repairs(world: &World, group: GroupId, is_counted: impl Fn(&
         .count()
 }
 
+/// Returns the group's stripes that have a fragment on a substitute which a regular member could take.
+pub(super) fn list_stripes_on_substitutes(world: &World, group: GroupId) -> Vec<StripeLocation> {
+    let cluster = world.read_cluster();
+    let stripes = cluster.get_recorded_view(group).map(list_stripes).unwrap_or_default();
+    let plan_under = |policy, stripe: &_| plan_repair(&cluster.placement, group, policy, stripe, &[]);
+    let is_listed =
+        |stripe: &_| plan_under(SubstitutePolicy::Vacate, stripe) != plan_under(SubstitutePolicy::Keep, stripe);
+    stripes.into_iter().map(|(_, stripe)| stripe).filter(is_listed).collect()
+}
+
 /// Checks that no group stores data of the container `name`.
 pub(super) fn verify_empty(world: &World, name: &str) -> Result<(), String> {
     let cluster = world.read_cluster();

@@ -10,7 +10,7 @@
 //! | `checkpoints` | the workload on a run, and its model |
 //! | `files` | the workload on files, and its model |
 //! | `faults`, `exhaustion`, `maintenance_window` | fault injection and failure detection |
-//! | `audit` | the checks of stored state |
+//! | `audit`, `substitutes` | the checks of stored state |
 
 mod audit;
 mod checkpoints;
@@ -30,6 +30,7 @@ mod observer;
 mod process;
 mod server;
 mod service;
+mod substitutes;
 mod table;
 mod world;
 
@@ -56,6 +57,7 @@ use self::faults::FaultInjector;
 use self::items::ItemHandles;
 use self::process::Process;
 use self::server::ServerProcess;
+use self::substitutes::has_slow_member;
 use self::world::World;
 use crate::cluster::CONTAINER_NAME;
 use crate::{Cluster, ClusterOptions, Counters, HostConfigurator};
@@ -300,6 +302,7 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
         world.get_cluster().update_pool(|pool, now| pool.expire_pins(now));
         Ok(())
     })?;
+    substitutes::verify_vacating(world, executor)?;
     // The hourly sweep is the last resort for deletes that were lost without a change of the map.
     if find_garbage(world).is_some() {
         world.count_event("garbage left for the hourly sweep");
@@ -318,14 +321,25 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
 
 /// Checks that a maintenance window without faults moves no fragment, not even after its end.
 fn run_quiet_window(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String> {
-    let count_relocations = || world.read_cluster().counters.get("relocation").copied();
     table::create_table(world);
     world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
-    let relocation_count = count_relocations();
+    let before = world.read_cluster().placement.clone();
+    world.observer.borrow_mut().relocation_sources.clear();
     world.spawn_task(maintenance_window::stop_servers_under_load(world.clone()));
     world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
-    if count_relocations() != relocation_count {
-        return Err("a maintenance window without faults has moved fragments".into());
+    let after = world.read_cluster().placement.clone();
+    // The restart of a group's last slow member also ends the deferral of the moves that were due before the window.
+    let was_deferred = |group, holder| {
+        has_slow_member(&before, group)
+            && !has_slow_member(&after, group)
+            && before.get_layout(group).get_substitutes().contains(&holder)
+    };
+    for &(group, holder) in &world.observer.borrow().relocation_sources {
+        if !was_deferred(group, holder) {
+            return Err(format!(
+                "a maintenance window without faults has moved a fragment of group {group} from {holder}"
+            ));
+        }
     }
     verify_convergence(world)?;
     verify_history(world)

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Commit, CommitId, Epoch, Error, FragmentId, FragmentRequest, GroupReply, GroupRequest, MapVersion, Mutation,
-    ObjectId, Request, Result, ServerId, StripeId, StripeScope, StripeShape, compute_crc32c, encode,
+    Commit, CommitId, Epoch, Error, FragmentId, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion,
+    Mutation, ObjectId, Request, Result, ServerId, StripeId, StripeScope, StripeShape, compute_crc32c, encode,
 };
 use epochstore_stripe::verify_fragment;
 use epochstore_transport::Reply;
@@ -45,6 +45,8 @@ pub(super) struct Observer {
     /// The further destinations under one map.
     substitutions: BTreeSet<(FragmentId, ServerId)>,
     committed_stripes: BTreeSet<StripeId>,
+    /// The group and the old holder of each relocation that a leader has requested.
+    pub relocation_sources: Vec<(GroupId, ServerId)>,
     /// A checksum of all requests, with their senders, payloads and times.
     pub trace_checksum: u32,
 }

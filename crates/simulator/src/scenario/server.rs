@@ -144,6 +144,9 @@ async fn execute_command(
     world.wait_for_instance(instance).await?;
     let count_wide_stripes = || count_repairs(world, group, |plan| matches!(plan, RepairPlan::Rewrite { .. }));
     let (is_relocation, wide_count) = (matches!(command, MaintenanceCommand::Relocate { .. }), count_wide_stripes());
+    if let MaintenanceCommand::Relocate { relocations, .. } = &command {
+        world.observer.borrow_mut().relocation_sources.extend(relocations.iter().map(|it| (group, it.old_holder)));
+    }
     let results = world.execute_command(instance.server, group, command).await?;
     if results.iter().any(Result::is_ok) {
         world.count_event(match is_relocation {
