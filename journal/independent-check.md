@@ -417,7 +417,7 @@ the 95 periods of pressure were read from the same logs. Seed 702 had no pressur
 
 - No audit ran after the last four fixes.
 - A rank that raises an exception only after the commit has closed its group still costs the commit 5 s.
-- A read-only client's interrupted update of the pool service, as opposed to a commit, can still end as `OutcomeUnknown`.
+- A read-only client's interrupted update of the pool service, as opposed to a commit, could still end as `OutcomeUnknown`, which is [mostly fixed](bugs/security/denied-update-was-applied.md).
 
 ### Power loss with the fourth release
 

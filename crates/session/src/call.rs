@@ -10,7 +10,7 @@ use epochstore_protocol::{
     CheckpointChange, Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest,
     ReadEpoch, Request, Response, Result, ServerId, ServerInstance, StripeScope, Ticket, UpdateAttempt, draw_random_id,
 };
-use epochstore_transport::{Payload, PayloadOffer, Reply, ReplyFuture};
+use epochstore_transport::{Payload, PayloadOffer, Reply, ReplyFuture, authorize};
 use tokio::time::Instant;
 
 use crate::Session;
@@ -198,7 +198,12 @@ impl Session {
                 break error;
             }
         };
-        Err(if is_update && may_be_applied { error.mark_possibly_applied() } else { error })
+        if is_update && may_be_applied {
+            // No server passes on a request that the credential's role does not permit.
+            authorize(&self.get_credential().claims, &request)?;
+            return Err(error.mark_possibly_applied());
+        }
+        Err(error)
     }
 
     /// Sends a request to a group's leader. Commits go through [`Session::write`] instead.

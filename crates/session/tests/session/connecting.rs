@@ -61,6 +61,22 @@ async fn a_credential_of_another_pool_is_denied() {
 }
 
 #[tokio::test]
+async fn an_unanswered_update_is_denied_only_if_the_role_cannot_make_it() {
+    for role in [Role::ReadOnly(CONTAINER), Role::Administrator] {
+        let pool = MockPool::start(5);
+        let pool_file =
+            PoolFile { credential: pool.root_credential.derive(role, None).unwrap(), ..pool.pool_file.clone() };
+        let session = Session::connect(pool_file, make_timeout_options()).await.unwrap();
+        (0..5).for_each(|server| pool.pause_server(ServerId(server)));
+        match (role, session.call_pool(PoolRequest::RevokeCredential(pool.root_credential.claims.id)).await) {
+            (Role::ReadOnly(_), Err(Error::PermissionDenied(_)))
+            | (Role::Administrator, Err(Error::OutcomeUnknown(_))) => {}
+            (_, result) => panic!("{role:?}: {result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn pool_requests_leave_a_paused_contact() {
     let pool = MockPool::start(5);
     let pool_file = PoolFile { servers: pool.pool_file.servers[..2].to_vec(), ..pool.pool_file.clone() };
