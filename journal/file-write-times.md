@@ -31,4 +31,4 @@ group. The data's epochs are no times, and a rollback changes them.
 
 **The last interval.** The update before a write is marked as unsynced. If its writer does not sync within 3 s, readers report a time 2 s later, so a
 [failed writer's last writes](bugs/files/killed-writer-keeps-time.md) have a time of their own. Attached handles store no time, so that ranks
-do not all update one key. Their exporter stores it at the export and at each sync.
+do not all update one key. Their exporter stores it at the export and at each sync, and readers derive a later one from the epoch of the data.

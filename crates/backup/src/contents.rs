@@ -5,12 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_archive::{ArchiveId, RECORD_BYTES_MAX, Record};
 use epochstore_client::{
-    ContainerOptions, DeltaBatch, DeltaWriter, Epoch, Error, ObjectId, PendingChunks, RegionContents, Result, ValueKey,
+    Container, ContainerOptions, DeltaBatch, DeltaWriter, Epoch, Error, ObjectId, PendingChunks, RegionContents,
+    Result, ValueKey,
 };
-use epochstore_files::embed_value_time;
+use epochstore_files::{FileError, embed_attached_write_time, embed_value_time};
 use epochstore_protocol::{CatalogVersion, CheckpointId, decode, encode_into};
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,7 @@ pub(crate) const BACKUP_KIND: &str = "backup";
 const FORMAT_VERSION: u8 = 2;
 /// A large value has a record of its own, which also contains its key.
 const VALUE_BYTES_MAX: usize = RECORD_BYTES_MAX - (1 << 20);
+const TIME_LOOKUP_CONCURRENCY_MAX: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Description {
@@ -84,19 +86,28 @@ pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     }
 }
 
-/// `file_tree` is the object of the container's files.
-pub(crate) fn build_record(batch: DeltaBatch, file_tree: ObjectId) -> Result<Record> {
-    let values = match batch {
+/// `batch` is from the state of `container` at `epoch`.
+pub(crate) async fn build_record(batch: DeltaBatch, container: &Container, epoch: Epoch) -> Result<Record> {
+    let mut values = match batch {
         DeltaBatch::Regions(regions, payload) => {
             return Ok(Record { key: encode_versioned(&RecordKey::Regions(regions)), payload });
         }
         DeltaBatch::Values(values) => values,
     };
+    let (file_tree, mut lookups) = (container.open_file_tree_object().get_id(), Vec::new());
+    for (key, stored) in values.iter_mut().filter(|(key, _)| key.object == file_tree) {
+        lookups.extend(stored.as_mut().map(|stored| Ok((&*key, stored))));
+    }
+    let embed_time = |(key, stored)| embed_attached_write_time(container, epoch, key, stored);
+    stream::iter(lookups)
+        .try_for_each_concurrent(TIME_LOOKUP_CONCURRENCY_MAX, embed_time)
+        .await
+        .map_err(convert_file_error)?;
     let (mut keys, mut payload) = (Vec::new(), Vec::new());
     for (key, stored) in values {
         let value = match stored {
             Some(stored) if key.object == file_tree => {
-                Some(embed_value_time(&key.akey, stored).map_err(|error| Error::Malformed(error.to_string()))?)
+                Some(embed_value_time(&key.akey, stored).map_err(convert_file_error)?)
             }
             stored => stored.map(|stored| stored.value),
         };
@@ -114,6 +125,13 @@ pub(crate) fn build_record(batch: DeltaBatch, file_tree: ObjectId) -> Result<Rec
         payload.extend(value);
     }
     Ok(Record { key: encode_versioned(&RecordKey::Values(keys)), payload })
+}
+
+fn convert_file_error(error: FileError) -> Error {
+    match error {
+        FileError::Store(error) => error,
+        error => Error::Malformed(error.to_string()),
+    }
 }
 
 /// Takes a file's next record, and returns the future that stores it. `pending` keeps a chunk that the next one may continue.

@@ -17,7 +17,7 @@ use epochstore_protocol::{CatalogVersion, CheckpointId, draw_random_bytes};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::contents::{BACKUP_KIND, Base, Checkpoint, Description, build_record, encode_versioned};
-use crate::plan::{FilePlan, plan_files};
+use crate::plan::plan_files;
 use crate::prune::omit_unidentified;
 use crate::set::{Backup, build_transfer_options};
 use crate::snapshots::SetSnapshots;
@@ -219,7 +219,7 @@ impl BackupWriter<'_> {
         if !work.files.is_empty() {
             let (reader, plans) = (self.open_delta(description).await?, &description.files);
             let write_file =
-                |file, pipeline: &_| archive.write_file(file, self.load_file(&reader, &plans[file as usize], pipeline));
+                |file, pipeline: &_| archive.write_file(file, self.load_file(&reader, description, file, pipeline));
             let files = std::mem::take(&mut work.files);
             self.options.transfer_files(files, |file| plans[file as usize].byte_count, write_file).await?;
         }
@@ -257,13 +257,20 @@ impl BackupWriter<'_> {
         DeltaReader::open(&container, base.map_or(Epoch::ZERO, |base| base.epoch), epoch, exclusions).await
     }
 
-    fn load_file(&self, reader: &DeltaReader, plan: &FilePlan, pipeline: &Pipeline) -> RecordStream {
-        let (reader, file_tree) = (reader.clone(), self.container.open_file_tree_object().get_id());
+    fn load_file(
+        &self,
+        reader: &DeltaReader,
+        description: &Description,
+        file: u32,
+        pipeline: &Pipeline,
+    ) -> RecordStream {
+        let (reader, plan, epoch) = (reader.clone(), &description.files[file as usize], description.epoch);
+        let container = self.container.with_required_snapshot(epoch, description.restored_version);
         let batches = stream::iter(plan.iter_slices()).flat_map(move |slice| reader.list_batches(slice));
-        let build_load = move |PendingBatch { byte_count, load }| RecordLoad {
-            memory_bytes: byte_count,
-            progress_bytes: byte_count,
-            future: async move { Ok(build_record(load.await?, file_tree)?) }.boxed(),
+        let build_load = move |PendingBatch { byte_count, load }| {
+            let container = container.clone();
+            let future = async move { Ok(build_record(load.await?, &container, epoch).await?) }.boxed();
+            RecordLoad { memory_bytes: byte_count, progress_bytes: byte_count, future }
         };
         pipeline.load_records(batches.map_ok(build_load).err_into())
     }

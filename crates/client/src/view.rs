@@ -258,6 +258,7 @@ fn find_only_object(queries: &[(GroupId, Query)]) -> Option<ObjectId> {
             keys.iter().map(|key| Some(key.object)).reduce(intersect)?
         }
         Query::EpochOfExtents(object, _) | Query::ListValues { object, .. } => Some(*object),
+        Query::LastWrite(object) => Some(*object),
         Query::Changes { .. } => None,
         Query::EpochOnly(object) => *object,
     });

@@ -15,7 +15,7 @@ use crate::byte_cache::ByteCache;
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
 use crate::format::{FILE_BYTES_MAX, Record, SET_ID_BITS, decode_value, encode_value};
-use crate::metadata::{StoredRecord, convert_data_error};
+use crate::metadata::StoredRecord;
 use crate::open_files::SharedState;
 use crate::read::ReadCache;
 use crate::reservation::ReservedRange;
@@ -78,7 +78,7 @@ pub(crate) struct OpenFile {
     pub(crate) shared: Arc<SharedState>,
     pub(crate) handle: FileHandle,
     pub(crate) reserved_range: tokio::sync::Mutex<ReservedRange>,
-    /// An attached handle leaves the modification time to its exporter, so that ranks do not all update one key.
+    /// An attached handle stores no modification time, so that ranks do not all update one key. Readers derive it from the data.
     pub(crate) is_attached: bool,
     is_exported: AtomicBool,
     /// The count of successful write calls.
@@ -271,12 +271,12 @@ impl File {
         FileSystem::new(&pool.attach_container(handle.container.clone())?, None, limits).attach_file(handle)
     }
 
-    /// Returns a handle for other processes. This call and every later sync update the modification time for them.
+    /// Returns a handle for other processes. This call and every later sync update the modification time.
     pub async fn export_handle(&self) -> Result<FileHandle> {
         if self.0.handle.is_writable {
             self.reserve_bytes(FILE_BYTES_MAX, true).await?;
-            if let Some(time_update) = self.start_time_update(None) {
-                time_update.await.map_err(|error| convert_data_error(&self.0.data, error.into()))?;
+            if !self.0.is_attached {
+                self.0.file_system.update_record(self.get_node(), Some(NewTime::Exported), |_| {}).await?;
             }
             self.0.is_exported.store(true, Ordering::SeqCst);
         }
@@ -320,10 +320,15 @@ impl File {
     /// Like [`FileSystem::get_metadata`], but the size includes this handle's queued writes. Later reads agree
     /// with that size.
     pub async fn get_metadata(&self) -> Result<Metadata> {
+        self.load_metadata(true).await
+    }
+
+    async fn load_metadata(&self, needs_times: bool) -> Result<Metadata> {
         // A write leaves the queue only after its commit, so this order misses none.
         let queued_end = self.find_queued_end().await;
         let cache_token = self.begin_cache_update();
-        let (ObservedNode { metadata, .. }, size) = self.0.file_system.read_metadata(self.get_node()).await?;
+        let (ObservedNode { metadata, .. }, size) =
+            self.0.file_system.read_metadata(self.get_node(), needs_times, |_| None).await?;
         if let Some(size) = size {
             self.store_size(cache_token, size);
         }
@@ -332,7 +337,7 @@ impl File {
 
     /// Returns the size of [`Self::get_metadata`]. It may ask every group, so one rank should broadcast it.
     pub async fn get_size(&self) -> Result<u64> {
-        Ok(self.get_metadata().await?.size)
+        Ok(self.load_metadata(false).await?.size)
     }
 
     /// Truncates the file, or extends it with zeros, after the writes that this file system has queued for it.

@@ -94,6 +94,10 @@ pub(crate) enum StoredTime {
     },
 }
 
+/// The `writer_id` of a mark that does not expire: the file has been exported, and attached handles write it without storing a
+/// time. So a later epoch of its data also counts as a time.
+pub(crate) const EXPORT_WRITER_ID: Option<u64> = Some(u64::MAX);
+
 /// Precedes a handle's writes, which may then change the file for one interval.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct WriteMark {
@@ -203,6 +207,14 @@ impl Node {
 
     pub(crate) fn build_time_key(self) -> Key {
         self.record_shard.build_key(&[TIME_AKEY_PREFIX, &self.id.to_le_bytes()[..]].concat())
+    }
+
+    /// Reverses [`Self::build_time_key`] for a file.
+    pub(crate) fn parse_time_key(dkey: &[u8], akey: &[u8]) -> Option<Self> {
+        let (directory_id, &[index]) = dkey.split_first_chunk()? else { return None };
+        let id = u128::from_le_bytes(akey.strip_prefix(TIME_AKEY_PREFIX)?.try_into().ok()?);
+        let record_shard = Shard { directory_id: u128::from_le_bytes(*directory_id), index };
+        Some(Self { id, kind: NodeKind::File, record_shard })
     }
 }
 

@@ -59,5 +59,5 @@ pub use mount_source::MountSource;
 pub use observed_node::ObservedNode;
 pub use range_read::RangeRead;
 pub use read::CACHE_LIFETIME;
-pub use times::embed_value_time;
+pub use times::{embed_attached_write_time, embed_value_time};
 pub use write_queue::QUEUED_WRITE_BYTES_MAX;

@@ -81,15 +81,12 @@ impl FileSystem {
         Ok(self.observe_node(node).await?.metadata)
     }
 
-    /// Also returns the epochs of a file's size.
-    pub(crate) async fn read_metadata(&self, node: Node) -> Result<(ObservedNode, Option<FileSize>)> {
-        self.read_changed_metadata(node, |_| None).await
-    }
-
+    /// Also returns the epochs of a file's size. Without `needs_times`, the times omit the writes of attached handles.
     /// `find_change` returns the value of a shard's change key, if that needs no read.
-    pub(crate) async fn read_changed_metadata(
+    pub(crate) async fn read_metadata(
         &self,
         node: Node,
+        needs_times: bool,
         find_change: impl Fn(usize) -> Option<Option<Versioned<Bytes>>>,
     ) -> Result<(ObservedNode, Option<FileSize>)> {
         let keys = [node.build_record_key(), node.build_time_key()];
@@ -115,6 +112,10 @@ impl FileSystem {
         };
         let mut modification_time = find_modification_time(&values[1..])?;
         let mut change_time = self.load_change_time(values[0].as_ref(), &values[1..]).await?;
+        if needs_times && let Some(time) = self.load_attached_write_time(node, &record, values[1].as_ref()).await? {
+            modification_time = time.max(modification_time + Duration::from_micros(1));
+            change_time = change_time.max(modification_time);
+        }
         if let WriteInterval::Ended(end_time) = self.find_write_interval(values[1].as_ref(), epoch) {
             // The writer may have failed after a write that followed a reader's copy.
             modification_time = end_time.max(modification_time + Duration::from_micros(1));

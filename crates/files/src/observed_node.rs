@@ -19,7 +19,7 @@ pub struct ObservedNode {
 impl FileSystem {
     /// Like [`Self::get_metadata`], but the result also serves [`Self::open_observed_node`].
     pub async fn observe_node(&self, node: Node) -> Result<ObservedNode> {
-        Ok(self.read_metadata(node).await?.0)
+        Ok(self.read_metadata(node, true, |_| None).await?.0)
     }
 
     /// Like [`Self::observe_node`] for a directory, but takes the times of the shards for whose index `is_changed` is
@@ -30,7 +30,7 @@ impl FileSystem {
         is_changed: impl Fn(usize) -> bool,
     ) -> Result<ObservedNode> {
         let find_change = |index| previous.shard_changes.get(index).filter(|_| !is_changed(index)).cloned();
-        Ok(self.read_changed_metadata(previous.metadata.node, find_change).await?.0)
+        Ok(self.read_metadata(previous.metadata.node, true, find_change).await?.0)
     }
 
     /// Like [`Self::open_node`], without any request. If the file has been removed since, its transfers fail.

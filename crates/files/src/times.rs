@@ -3,12 +3,13 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use epochstore_client::{Epoch, Versioned};
+use epochstore_client::{Container, Epoch, ValueKey, Versioned};
 
 use crate::format::{
-    CHANGE_AKEY, Key, ModificationTime, Node, Record, StoredTime, TIME_AKEY_PREFIX, Timestamp, WriteMark,
-    decode_dated_record, decode_value, encode_value,
+    CHANGE_AKEY, EXPORT_WRITER_ID, Key, ModificationTime, Node, Record, StoredTime, TIME_AKEY_PREFIX, Timestamp,
+    WriteMark, decode_dated_record, decode_value, encode_value,
 };
+use crate::metadata::StoredRecord;
 use crate::transaction::Transaction;
 use crate::write_time::TIME_UPDATE_INTERVAL;
 use crate::{FileSystem, Result};
@@ -24,12 +25,14 @@ const MARK_COUNT_MAX: usize = 16;
 #[derive(Clone, Copy)]
 pub(crate) enum NewTime {
     Explicit(SystemTime),
-    /// The current time. Like the next two, it keeps the marks of other writers until they expire.
+    /// The current time. Like the following ones, it keeps the marks of other writers until they expire.
     Current,
     /// The current time, after all writes of the writer with this id.
     Synced(u64),
     /// The current time, with a mark for this writer's writes that end within [`TIME_UPDATE_INTERVAL`].
     Unsynced(Option<u64>),
+    /// The current time, with the mark of [`EXPORT_WRITER_ID`].
+    Exported,
 }
 
 /// Whether writes may have followed the value of a file's time key without replacing it.
@@ -49,16 +52,30 @@ impl WriteMark {
     }
 }
 
-/// Returns the marks in the value of a time key, oldest first.
+/// Returns the writers' marks in the value of a time key, oldest first.
 fn decode_marks(stored: Option<&Versioned<Bytes>>) -> Vec<WriteMark> {
     let Some((epoch, Ok(StoredTime::Unsynced { mut marks, .. }))) =
         stored.map(|stored| (stored.epoch, decode_value(&stored.value)))
     else {
         return Vec::new();
     };
+    marks.retain(|mark| mark.writer_id != EXPORT_WRITER_ID);
     // The value may have been restored from a pool whose time was ahead.
     marks.iter_mut().for_each(|mark| mark.timestamp.put_time = mark.timestamp.put_time.min(epoch));
     marks
+}
+
+/// Returns the timestamp of the value of a time key, if that has the mark of [`EXPORT_WRITER_ID`].
+fn decode_exported_timestamp(stored: Option<&Versioned<Bytes>>) -> Option<Timestamp> {
+    let Ok(StoredTime::Unsynced { timestamp, marks }) = decode_value(&stored?.value) else { return None };
+    marks.iter().any(|mark| mark.writer_id == EXPORT_WRITER_ID).then_some(timestamp)
+}
+
+fn build_marked_time(timestamp: Timestamp, marks: Vec<WriteMark>) -> StoredTime {
+    match marks.is_empty() {
+        true => StoredTime::Dated { timestamp, explicit_time: None },
+        false => StoredTime::Unsynced { timestamp, marks },
+    }
 }
 
 impl Timestamp {
@@ -131,6 +148,22 @@ impl FileSystem {
         }
     }
 
+    /// Returns the time of the last write to an exported file, if that has followed the `stored` value of its time key.
+    pub(crate) async fn load_attached_write_time(
+        &self,
+        node: Node,
+        record: &StoredRecord,
+        stored: Option<&Versioned<Bytes>>,
+    ) -> Result<Option<SystemTime>> {
+        let Some((stored, timestamp)) = stored.zip(decode_exported_timestamp(stored)) else { return Ok(None) };
+        let data = self.attach_reserved_data(node, &record.value, record.read_epoch)?;
+        let epoch = data.find_last_write(&self.get_position()).await?;
+        let time = timestamp.to_system_time() + epoch.to_unix_time().saturating_sub(timestamp.put_time.to_unix_time());
+        // Otherwise the epochs have moved ahead of the wall clocks since the put.
+        let is_plausible = time <= self.get_current_time() + WALL_TIME_TOLERANCE;
+        Ok((epoch > stored.epoch).then(|| if is_plausible { time } else { timestamp.convert_epoch(epoch) }))
+    }
+
     /// Like [`find_change_time`], but a rollback counts with the time that it has stored.
     pub(crate) async fn load_change_time(
         &self,
@@ -189,10 +222,11 @@ impl Transaction<'_> {
         let previous_time = stored.map(decode_time).transpose()?.unwrap_or_default().0.timestamp;
         if stored.is_some_and(|stored| stored.epoch.min(previous_time.put_time) > start_epoch) {
             let is_covering = |mark: &WriteMark| mark.writer_id.is_none() && mark.timestamp.put_time > start_epoch;
-            if !matches!(time, NewTime::Unsynced(_)) || decode_marks(stored).iter().any(is_covering) {
-                return Ok(false);
-            }
-            time = NewTime::Unsynced(None);
+            time = match time {
+                NewTime::Unsynced(_) if !decode_marks(stored).iter().any(is_covering) => NewTime::Unsynced(None),
+                NewTime::Exported if decode_exported_timestamp(stored).is_none() => time,
+                _ => return Ok(false),
+            };
         }
         self.require_value(key, stored.map(|stored| stored.epoch))?;
         self.put_time_after(key, time, stored).and(Ok(true))
@@ -219,10 +253,12 @@ impl Transaction<'_> {
             NewTime::Unsynced(_) => marks = vec![WriteMark { writer_id: None, timestamp }],
             _ => {}
         }
+        if matches!(time, NewTime::Exported) || decode_exported_timestamp(stored).is_some() {
+            marks.push(WriteMark { writer_id: EXPORT_WRITER_ID, timestamp });
+        }
         let value = match time {
             NewTime::Explicit(time) => StoredTime::Dated { timestamp, explicit_time: Some(time) },
-            _ if marks.is_empty() => StoredTime::Dated { timestamp, explicit_time: None },
-            _ => StoredTime::Unsynced { timestamp, marks },
+            _ => build_marked_time(timestamp, marks),
         };
         self.put_value(key, &value).and(Ok(timestamp))
     }
@@ -280,10 +316,32 @@ fn remove_outdated_copies(times: Vec<CommittedTime>) -> impl Iterator<Item = Com
     times.into_iter().filter(move |time| !is_copy(time) || Some(get_wall_time(time)) >= last_own_time)
 }
 
+/// Replaces the file tree's `stored` value at `key` with an explicit time, if the file's time at `epoch` follows from its data.
+pub async fn embed_attached_write_time(
+    container: &Container,
+    epoch: Epoch,
+    key: &ValueKey,
+    stored: &mut Versioned<Bytes>,
+) -> Result<()> {
+    let Some(node) = Node::parse_time_key(&key.dkey, &key.akey) else { return Ok(()) };
+    let Some(timestamp) = decode_exported_timestamp(Some(stored)) else { return Ok(()) };
+    let file_system = FileSystem::new(container, Some(epoch), Default::default());
+    if file_system.load_attached_write_time(node, &file_system.read_record(node).await?, Some(stored)).await?.is_some()
+    {
+        let explicit_time = Some(file_system.get_metadata(node).await?.modification_time);
+        stored.value = encode_value(&StoredTime::Dated { timestamp, explicit_time }).into();
+    }
+    Ok(())
+}
+
 /// Returns the bytes that give a copy of the file tree's value at `akey` the same time, although it has another epoch.
 pub fn embed_value_time(akey: &[u8], stored: Versioned<Bytes>) -> Result<Bytes> {
     if akey != CHANGE_AKEY && !akey.starts_with(TIME_AKEY_PREFIX) {
         return Ok(stored.value);
+    }
+    // The copy's data can have a higher epoch than this value.
+    if let Some(timestamp) = decode_exported_timestamp(Some(&stored)) {
+        return Ok(encode_value(&build_marked_time(timestamp, decode_marks(Some(&stored)))).into());
     }
     Ok(match decode_time(&stored)? {
         (PutTime { is_dated: true, .. }, _) => stored.value,

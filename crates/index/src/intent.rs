@@ -112,7 +112,7 @@ impl<'a> QueryScope<'a> {
             Query::Values(keys) | Query::EpochOfValues(keys) => Self::Keys(keys.iter().collect()),
             Query::ListKeys { object, dkey_prefix, .. } => Self::DkeyPrefix(*object, dkey_prefix),
             Query::ListValues { object, dkey, .. } => Self::DkeyPrefix(*object, dkey),
-            Query::ListChunks { object, .. } => Self::Chunks(*object),
+            Query::ListChunks { object, .. } | Query::LastWrite(object) => Self::Chunks(*object),
             Query::EpochOnly(Some(object)) => Self::Object(*object),
             Query::Changes { .. } | Query::EpochOnly(None) => Self::Container,
         }

@@ -41,6 +41,7 @@ impl Container {
                 self.list_values(first_key, after.as_ref(), epoch)
             }
             Query::ListChunks { object, before, limit } => Ok(self.list_chunks(*object, *before, *limit, epoch)),
+            Query::LastWrite(object) => Ok(QueryResult::WriteEpoch(self.find_last_write(*object, epoch))),
             Query::Changes { base, cursor } => self.list_changes(*base, cursor.as_deref(), epoch),
             Query::EpochOnly(_) | Query::EpochOfExtents(..) | Query::EpochOfValues(_) => Ok(QueryResult::Empty),
         }
@@ -168,6 +169,18 @@ impl Container {
             .filter_map(move |(key, versions)| select_visible(versions, epoch).map(|_| key.clone()));
         let archived_keys = self.archive.iter_differing_keys(first_key, first_key.object, [epoch, Epoch::MAX]);
         table_keys.merge(archived_keys.take_while(is_in_range))
+    }
+
+    fn find_last_write(&self, object: ObjectId, epoch: Epoch) -> Epoch {
+        let slots = self.chunks.slots.range(ChunkKey::make_range((object, 0), (object, u64::MAX)));
+        let find_write_epoch = |chunk: &Chunk| match epoch >= chunk.last_epoch {
+            true => Some(chunk.last_epoch),
+            false => {
+                let pieces = chunk.find_pieces(&Filter::select_visible(&[], epoch));
+                pieces.iter().map(|piece| piece.footprint.write_epoch).max()
+            }
+        };
+        slots.filter_map(|(_, &slot)| find_write_epoch(&self.chunks.slab[slot])).max().unwrap_or_default()
     }
 
     fn list_chunks(&self, object: ObjectId, before: Option<u64>, limit: u32, epoch: Epoch) -> QueryResult {

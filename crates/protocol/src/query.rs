@@ -79,6 +79,8 @@ pub enum Query {
     },
     /// Like `EpochOnly`, for these values.
     EpochOfValues(Vec<ValueKey>),
+    /// Finds when an array was last written. Answered by [`QueryResult::WriteEpoch`].
+    LastWrite(ObjectId),
 }
 
 /// A part of an extent that no later write or punch hides.
@@ -156,4 +158,6 @@ pub enum QueryResult {
         /// Whether another page follows.
         is_truncated: bool,
     },
+    /// At least the epoch of every visible write, and at most that of the last change. It is zero if there is no chunk.
+    WriteEpoch(Epoch),
 }

@@ -18,6 +18,20 @@ An append or a truncation that has dropped its condition on the time, after thre
 
 **Cost and limit.** An overwrite within 2 s of a creation costs one more commit. The time of an idle, unsynced file changes once, and so can that of a file whose updates have conflicted.
 An explicit time, as from `touch`, removes all marks, because it must not change by itself. An append without the condition can replace a mark that is over 1 s younger than its own.
-Attached handles store none: each of 40,000 ranks would have to read one key every 2 s (`attached_writer_keeps_modification_time`).
 
-**Tests.** `killed_mount_hides_later_write`, `killed_mount_hides_overwrite_of_new_file`, `killed_mount_hides_write_after_other_sync` and `killed_mount_hides_write_after_other_append`.
+**Attached handles** store no time, so their overwrites kept it until the exporter's next sync. An export now stores a mark that does not expire. Beside it, a reader asks the
+data's groups for the epoch of their last write, with a new query, and reports that epoch's time if it is above the stored value's. A backup stores that time, without the mark,
+because a restore gives the data new epochs.
+
+| option | why it was rejected, by reading |
+|---|---|
+| Marks by the attached handles | Each of 40,000 ranks would read one key every 2 s, and ranks in step would all try to replace it. |
+| An exporter that renews its mark | The time would change without writes, and not after the exporter's close or failure. |
+| The data's epoch for every file | Restored files, also those of earlier releases, would get the time of the restore. |
+
+Writers pay nothing, and the export of a new file one commit. A `stat` of an exported file has a second round of requests, and a backup one per such file. A query of the size has none.
+An explicit time, or an append without the condition, can remove this mark too. A rollback gives the value the data's epoch or a higher one, so it restores the stored time.
+An incremental backup has the time only if the value has changed since its base.
+
+**Tests.** `killed_mount_hides_later_write`, `killed_mount_hides_overwrite_of_new_file`, `killed_mount_hides_write_after_other_sync`, `killed_mount_hides_write_after_other_append`,
+`attached_writer_keeps_modification_time` and `attached_write_time_is_stable`. The expected failure `attached_write_keeps_explicit_time` shows a limit.

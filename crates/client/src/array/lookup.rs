@@ -174,6 +174,15 @@ impl Array {
         }
         Ok(size)
     }
+
+    pub(super) async fn look_up_last_write(&self, view: &mut View<'_>) -> Result<Epoch> {
+        let groups = self.get_container().list_array_groups(self.get_record()).into_iter();
+        let queries = groups.map(|group| (group, Query::LastWrite(self.get_object()))).collect();
+        view.run_queries(queries).await?.into_iter().try_fold(Epoch::ZERO, |last_epoch, result| match result {
+            QueryResult::WriteEpoch(epoch) => Ok(last_epoch.max(epoch)),
+            result => Err(reject_reply(result)),
+        })
+    }
 }
 
 fn bisect_batch(mut pieces: Vec<ChunkPiece>) -> Result<[Vec<ChunkPiece>; 2]> {

@@ -165,6 +165,14 @@ impl Array {
         }
     }
 
+    /// Returns the epoch of the last write to this handle's object, or zero. It does not check that the array exists.
+    #[doc(hidden)]
+    pub async fn find_last_write(&self, position: &ReadPosition) -> Result<Epoch> {
+        let mut view = self.open_view(position).await?;
+        let result: Result<Versioned<Epoch>> = retry_read!(view, self.look_up_last_write(&mut view).await);
+        Ok(result?.value)
+    }
+
     async fn get_object_size(&self, position: &ReadPosition) -> Result<Versioned<u64>> {
         let mut view = self.open_view(position).await?;
         retry_read!(view, self.try_get_size(&mut view).await)

@@ -116,6 +116,18 @@ fn chunks_are_listed_in_descending_pages() {
 }
 
 #[test]
+fn last_write_is_that_of_the_queried_epoch() {
+    let mut driver = Driver::default();
+    let epochs = [5, 0, 5].map(|chunk| driver.write(&[make_region(chunk, &[(3, 4)])]));
+    for epoch in [Epoch::ZERO].into_iter().chain(epochs) {
+        assert_eq!(
+            driver.index.run_query(CONTAINER, &Query::LastWrite(OBJECT), epoch),
+            Ok(QueryResult::WriteEpoch(epoch))
+        );
+    }
+}
+
+#[test]
 fn repeated_lookups_at_a_snapshot_follow_late_writes_and_swaps() {
     let (mut driver, mut rng) = (Driver::default(), StdRng::seed_from_u64(1));
     for _ in 0..2000 {
