@@ -33,7 +33,7 @@ Extent lookups return no epochs, so writers without a count [record their puts](
 flushes an empty stream. Full coverage also hid the faults of older cases: three passed on a build that ignored open, failed and
 unclosed writers. A case that expects another refusal must set a writer count or check the message.
 
-**Cost.** A close adds one value to the batch of its rank's last flush record, and no request. The commit reads it with the flush records.
+**Cost.** A close adds one value to the batch of its rank's last flush record, or [one commit](bugs/checkpoints/owner-flush-lost-in-restore.md) if the attempt has a writer count. The commit reads it with the flush records.
 Without a count, fingerprints prove an exact tiling at no cost. Only overlapping puts need their union.
 
 One run had 40,000 handles in one process, 5 servers, the dev profile and three cores of a busy host. With a writer count, the whole

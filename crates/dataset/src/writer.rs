@@ -612,7 +612,9 @@ impl CheckpointWriter {
                 })
             };
             let is_awaited = is_shared && ownership.is_shared.load(Ordering::SeqCst);
-            ownership.commit_attempt(commit_guard, is_awaited, flush, writer.shared.output.wait_for_blocks()).await
+            let output = &writer.shared.output;
+            let block_exits = output.wait_for_blocks().and_then(|()| output.verify_writes());
+            ownership.commit_attempt(commit_guard, is_awaited, flush, block_exits).await
         });
         let report_stop =
             move |error| Err(Error::OutcomeUnknown(format!("the commit of step {step} stopped: {error}")));

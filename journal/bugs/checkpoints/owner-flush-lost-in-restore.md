@@ -19,7 +19,20 @@ Each handle now keeps the epoch of its last commit in each group. If the whole p
 
 **Cost.** A map entry per group and handle, and one request per entry after a start of the whole pool. One appended request type.
 
-**Limit.** If the restore falls between a rank's last unit and its record, the close is stored before the rank learns of the loss. Its close returns the error, and it stores that failure.
-A shared commit that this close completes races with the report, although it needs several more round trips. No test has shown that.
+**A close beside the record.** If the restore fell between a rank's last unit and its record, the close in the record's batch was stored before the rank learned of the loss.
+A shared commit then raced with the rank's report. A model's test delayed the record and the report in a proxy, and the commit succeeded with the previous step's values.
+A close that the writer count includes now follows the record and the second check. A later restore that loses a put also loses the record, which the close counts.
+That costs each rank one more small commit per checkpoint, as a flush before its close already did.
 
-**Tests.** `running_copy_commits_attempt_without_puts`, `running_copy_drops_unflushed_put` and `running_copy_drops_rank_units`.
+| option | why it was rejected, by reading |
+|---|---|
+| Check for a new start just before the request | The handshake that reveals it is part of sending the request. |
+| Let the commit distrust a close that names an earlier start | It cannot tell one that a plain restart has kept, whose rank may have exited. |
+| Make the record conditional on the group's last start | A new condition changes the log's format. |
+
+**Puts outside a block.** The first version of that test still failed after the fix, without any race. Each such Python put has its own record and close, which a restore loses together,
+and the final close made no check. A process's handles now share their epochs. A counted close that does not count the last record reads it, checks the epochs, and has a condition on it.
+The commit checks those of its own process. Ending with an empty stream instead was rejected: its registration can fail a commit that another handle's close has let start.
+
+**Tests.** `running_copy_commits_attempt_without_puts`, `running_copy_drops_unflushed_put`, `running_copy_drops_rank_units`, `shared_commit_precedes_loss_report`
+and `restore_drops_closed_puts_of_worker`.

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
-use epochstore_client::{Error, Result};
+use epochstore_client::{Error, Result, Stream, WriteLog};
 use parking_lot::Mutex;
 
 use super::Output;
@@ -24,6 +24,9 @@ pub struct HandleGroup {
     pub(super) has_reopened: AtomicBool,
     /// The count of the handles that have closed the others for a shared commit.
     pub(super) closing_handle_count: AtomicUsize,
+    pub(super) write_log: Arc<WriteLog>,
+    /// The stream whose flush record any handle has stored last.
+    pub(super) last_flushed_stream: Mutex<Option<Stream>>,
 }
 
 impl HandleGroup {

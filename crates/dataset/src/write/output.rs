@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use epochstore_client::{Container, Epoch, Error, Object, ReadPosition, Result, Stream, WriteLog};
+use epochstore_client::{Container, Epoch, Error, Object, ReadPosition, Result, Stream};
 use epochstore_protocol::{Compression, Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -116,14 +116,20 @@ impl Output {
     ) -> Arc<Self> {
         let is_owner = attach_options.is_none();
         let AttachOptions { marker_epoch, has_writer_count, owner_namespace, .. } = attach_options.unwrap_or_default();
-        let write_log = Arc::<WriteLog>::default();
+        let write_log = group.write_log.clone();
         // No reader sees an attempt before its commit, and only a flush orders the puts of different ranks.
         let container = container.with_fence_token(serial).with_idempotent_writes().with_write_log(write_log.clone());
         let object = open_attempt_object(&container, attempt);
         let (is_closed, block_count, pending_close, stream) = Default::default();
         let queue = create_queue(step, object.get_container().get_pool());
         let output = Arc::new(Self {
-            states: StateWriter { object: object.clone(), marker_epoch, closing_stream: Arc::default(), write_log },
+            states: StateWriter {
+                object: object.clone(),
+                marker_epoch,
+                required_record: None,
+                closing_stream: Arc::default(),
+                write_log,
+            },
             object,
             step,
             serial,
@@ -318,6 +324,11 @@ impl Output {
         Ok(())
     }
 
+    /// Fails if a restore has lost an acknowledged write of any handle of this writer.
+    pub(crate) async fn verify_writes(&self) -> Result<()> {
+        self.states.verify_writes(self.step).await
+    }
+
     /// Drops the unwritten data of a closed output, and waits until no buffer is referenced.
     pub(crate) async fn discard(&self) {
         self.stream.lock().await.take();
@@ -374,10 +385,14 @@ impl Output {
         let (close, last_stream) = self.pending_close.lock().take_record();
         let stream = last_stream.map_or_else(|| self.allocate_stream(), Ok)?;
         let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
-        let unclosed_count = self.unclosed_stream_count.clone();
+        let (unclosed_count, group, step) = (self.unclosed_stream_count.clone(), self.group.clone(), self.step);
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            states.store_close(&stream, close).await?;
+            let flushed_stream = group.last_flushed_stream.lock().clone();
+            match flushed_stream.filter(|flushed| close.writer_id.is_some() && flushed.get_id() != stream.get_id()) {
+                Some(flushed) => Box::pin(states.store_close_after(&flushed, &stream, close, step)).await?,
+                None => states.store_close(&stream, close).await?,
+            }
             unclosed_count.fetch_sub(close.stream_count, Ordering::SeqCst);
             Ok(())
         })
@@ -450,15 +465,22 @@ impl Output {
         let array_puts = if self.is_owner { ArrayPuts::default() } else { self.take_array_puts() };
         let close = is_closing.then(|| self.pending_close.lock().take_record().0);
         let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
-        let (unclosed_count, step) = (self.unclosed_stream_count.clone(), self.step);
+        let (unclosed_count, group, step) = (self.unclosed_stream_count.clone(), self.group.clone(), self.step);
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
             let storage = storage.await.expect("the write of the last unit has succeeded");
             let record = build_record(StreamFormat::Format6(layout_digest, storage.into()));
             states.verify_writes(step).await?;
-            states.store_record(&stream, record, &schema, array_puts, close).await?;
-            // That may have been the first request after a restore.
+            // The record may be the first request after a restore, and a commit may already await a counted close.
+            let counted_close = close.filter(|close| close.writer_id.is_some());
+            states
+                .store_record(&stream, record, &schema, array_puts, close.filter(|_| counted_close.is_none()))
+                .await?;
+            *group.last_flushed_stream.lock() = Some(stream.clone());
             states.verify_writes(step).await?;
+            if let Some(close) = counted_close {
+                states.store_close(&stream, close).await?;
+            }
             unclosed_count.fetch_sub(close.map_or(0, |close| close.stream_count), Ordering::SeqCst);
             Ok(())
         })

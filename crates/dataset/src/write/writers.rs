@@ -32,9 +32,11 @@ pub(super) struct StateWriter {
     pub(super) object: Object,
     /// The epoch that [`WriterState::Accepting`] must have. `None` if the write fence suffices to refuse late states.
     pub(super) marker_epoch: Option<Epoch>,
+    /// A stream whose flush record must have this epoch.
+    pub(super) required_record: Option<(Stream, Epoch)>,
     /// The stream of the handle's permanent close, once that may have been stored.
     pub(super) closing_stream: Arc<OnceLock<Stream>>,
-    /// It has all writes through the container of `object`.
+    /// It has all writes of the writer's handles.
     pub(super) write_log: Arc<WriteLog>,
 }
 
@@ -66,6 +68,7 @@ impl StateWriter {
     }
 
     /// Like [`Self::store_state`], for the `record` that ends a flush. It adds the other arguments atomically.
+    /// `close` has no writer id.
     pub(super) async fn store_record(
         &self,
         stream: &Stream,
@@ -77,17 +80,12 @@ impl StateWriter {
         let (object, mut batch) = (&self.object, self.object.get_container().begin_batch());
         schema.add_puts(&mut batch, object, stream)?;
         array_puts.add_to_batch(&mut batch, object, stream)?;
-        close.iter().for_each(|close| self.record_closing_stream(stream, close));
         let close = close.map(|close| CloseRecord { cold_start_branch: self.get_cold_start_branch(), ..close });
         if let Some(state) = close.map(WriterState::Closed) {
             let (dkey, akey) = build_state_key(stream, &state);
             batch.put_value(object, &dkey, &akey, encode_record(&state))?;
         }
-        self.commit_state(batch, stream, &WriterState::Flushed(record.into())).await?;
-        match close.filter(|close| self.is_outdated(close)) {
-            Some(close) => self.store_close(stream, close).await,
-            None => Ok(()),
-        }
+        self.commit_state(batch, stream, &WriterState::Flushed(record.into())).await
     }
 
     /// Stores `close`, and repeats that if the request has revealed a start of the whole pool.
@@ -100,6 +98,27 @@ impl StateWriter {
                 return Ok(());
             }
         }
+    }
+
+    /// Like [`Self::store_close`], if the writer's last flush is that of `flushed`, which `close` does not count. A restore can
+    /// lose that record together with its own close, which the commit would not notice.
+    pub(super) async fn store_close_after(
+        &self,
+        flushed: &Stream,
+        stream: &Stream,
+        close: CloseRecord,
+        step: i64,
+    ) -> Result<()> {
+        let (dkey, akey) = build_state_key(flushed, &WriterState::Open);
+        let record = self.object.get(&dkey, &akey, &ReadPosition::Latest).await?.value;
+        self.verify_writes(step).await?;
+        // Without the record, the attempt has ended.
+        let states = Self { required_record: record.map(|record| (flushed.clone(), record.epoch)), ..self.clone() };
+        let result = states.store_close(stream, close).await;
+        if matches!(result, Err(Error::Fenced { .. })) {
+            self.verify_writes(step).await?;
+        }
+        result
     }
 
     /// Returns whether the handle's permanent close exists at `position`.
@@ -148,6 +167,10 @@ impl StateWriter {
         let (dkey, akey) = build_state_key(stream, state);
         if self.marker_epoch.is_some() {
             batch.require_value(&self.object, &dkey, ACCEPTING_AKEY, self.marker_epoch)?;
+        }
+        if let Some((flushed, epoch)) = &self.required_record {
+            let (dkey, akey) = build_state_key(flushed, &WriterState::Open);
+            batch.require_value(&self.object, &dkey, &akey, Some(*epoch))?;
         }
         batch.put_value(&self.object, &dkey, &akey, encode_record(state))?;
         match (batch.commit().await, self.object.get_container().get_fence_token()) {
