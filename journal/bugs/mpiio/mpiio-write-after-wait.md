@@ -19,6 +19,10 @@ Gathering exact layouts was rejected: their lengths need a round of their own, w
 
 **Open.** Nothing keeps that epoch readable, because it is known only at the wait. If the wait comes after the history window, a later
 write still fails the request (mpiio_write_precedes_late_read_back). MPI leaves the result of that write undefined, and the failure is reported.
+A later review built none of these:
+- A query for the epoch of each differing byte needs no history. But aggregation gives adjacent extents the higher of their epochs, so it would hide real losses.
+- A snapshot by the late rank would precede the maximum. One by each early rank, which knows it, puts a request of every rank on the pool service.
+- Gathering a few strided spans instead of one range only exempts more layouts, and multiplies the bytes per rank.
 
 **Cost.** A pending request receives and holds 40 bytes per rank, which is 1.6 MB with 40,000 ranks. It was a reduction of 16 bytes.
 
