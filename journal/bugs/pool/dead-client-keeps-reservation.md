@@ -10,4 +10,6 @@
 
 **Cost.** An update needs two round trips. A client whose round trip exceeds about 1.1 s can again be superseded until its timeout, while others keep changing the subject.
 
-**Test.** `killed_client_blocks_renewals`.
+A longer reservation after further refusals would bring the first bug back for such a client. Both bounds can hold only if the waiting client renews its reservation without waiting for answers. That was not built.
+
+**Tests.** `killed_client_blocks_renewals`, and the expected failure `renewals_starve_distant_client`.

@@ -23,4 +23,8 @@ Comparing log lengths in the voters' survey was rejected: after a power loss in 
 **Cost and limits.** A registration has about 40 bytes more per replica, and 2 KiB per directory. There is no proof while all members of the later configuration are down, or if each has
 compacted its log after its last record.
 
-**Tests.** The cases `accepted_loss_keeps_failover_of_old_voters` and `old_voters_adopt_two_superseded_logs`.
+**Open.** With old voters, both failed servers, and none of the four current replicas, a read returns the overwritten value. All disks that answer equal those after a power loss before the swap.
+Only the absence of four servers tells the two apart. A group could wait while enough servers to hold a later configuration have not registered since the cold start. That was not built:
+an intact pool would then need `--accept-loss` for each group with two logs, whenever four of its servers are missing at a start.
+
+**Tests.** The cases `accepted_loss_keeps_failover_of_old_voters` and `old_voters_adopt_two_superseded_logs`, and the expected failure `unproven_failover_serves_old_values`.
