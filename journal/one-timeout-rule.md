@@ -54,7 +54,7 @@ No healthy server was marked down in any run. A late client needs about 45 round
 ## What remains
 
 - **Three late voters, or five late racks.** The failed calls waited for the pool service, which had no leader that answered within its 8 s. A late leader is replaced only by three prompt voters with prompt witnesses.
-  Requests between servers still have fixed timeouts of 5 to 9 s. No fix was tried. `three_late_voters_fail_calls` shows it.
+  Requests between servers still have fixed timeouts of 5 to 9 s. With three late voters, [Raft's lease refuses every write](bugs/pool/late-majority-of-voters.md). `three_late_voters_fail_calls` shows it.
 - **Racks that become 1 s late in turn** (`bench/run ranks unequal-racks --slow-delay 1 --servers-per-rack 2`). Seed 1 passed before the fixes, in 67 s. With the first fixes it took 42 s, and seed 2 failed at a load average of 240:
   the pool service committed nothing for 22 s, while a group waited for it. With all fixes, seeds 2 and 3 passed, in 64 and 68 s. That is too few runs to call it fixed.
   A delay of 1 s is at the threshold of the verdict, so most of those racks keep their index roles.
