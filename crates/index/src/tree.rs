@@ -202,6 +202,18 @@ impl Node {
                 .try_for_each(|node| node.visit(filter, visit)),
         }
     }
+
+    /// Appends all pieces to `pieces`, in ascending order within each leaf.
+    fn collect_sorted_leaves<'a>(&'a self, pieces: &mut Vec<&'a ExtentPiece>) {
+        match &self.children {
+            Children::Pieces(leaf) => {
+                let start_index = pieces.len();
+                pieces.extend(leaf);
+                pieces[start_index..].sort_unstable();
+            }
+            Children::Nodes(nodes) => nodes.iter().for_each(|node| node.collect_sorted_leaves(pieces)),
+        }
+    }
 }
 
 fn compute_envelope<T: Child>(children: &[T]) -> Footprint {
@@ -284,7 +296,8 @@ fn sort_along_axis<T: Child>(children: &mut [T], axis: usize) {
 impl Serialize for PieceTree {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut pieces = Vec::with_capacity(self.piece_count);
-        self.collect_into(&Filter::new(&[]), &mut pieces);
+        self.root.iter().for_each(|root| root.collect_sorted_leaves(&mut pieces));
+        // The leaves of a byte array's latest pieces are in order, and this then takes linear time.
         pieces.sort_unstable();
         pieces.serialize(serializer)
     }
