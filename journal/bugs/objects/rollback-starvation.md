@@ -14,7 +14,7 @@ coordinator has no attempt in progress, so a stopped client still blocks nobody 
 **Rejected.** Priority by age: an abort replaces the commit id. A longer timeout for the higher priority: it fails under load, and lets a
 stopped client block others for longer.
 
-**Cost.** Array writes and deletions of a container wait for its rollback. Commits of equal priority still rely on random backoff.
+**Cost.** Array writes and deletions of a container wait for its rollback. Commits of equal priority, [except rollbacks](equal-rollbacks-abort-each-other.md), still rely on random backoff.
 
 **Tests.** `a_rollback_passes_continual_destructions_in_one_attempt`, `a_write_aborts_a_destruction_whose_client_has_stopped`, and the cases
 `rollback_starved_by_deletions` and `rollback_livelocks_with_deletions`.

@@ -167,7 +167,7 @@ impl Leader {
         }
         // Participants may have dropped the result of a finished commit, so they must not be asked again.
         if let Some(result) = self.replica.state.get_outcome(id, &context.options) {
-            self.finish_commit(token, id, &[], result, context);
+            self.finish_commit(token, id, &participants, result, context);
             return Ok(());
         }
         if self.coordinator.preparations.len() >= PREPARATION_COUNT_MAX {
@@ -327,6 +327,13 @@ impl Leader {
 
     /// Continues an inquiry whose `Abort` or `Close` entry is applied, or for which leadership is confirmed.
     pub(super) fn continue_inquiry(&mut self, inquiry: Inquiry, is_abort: bool, context: &mut Context) {
+        // The `Prepare` entries of an aborted attempt would otherwise have others aborted until its timeout.
+        if is_abort
+            && let Some(result) = self.replica.state.get_outcome(inquiry.id, &context.options)
+            && let Some(Preparation { token, participants, .. }) = self.coordinator.preparations.remove(&inquiry.id)
+        {
+            self.finish_commit(token, inquiry.id, &participants, result, context);
+        }
         if is_abort || self.replica.state.get_outcome(inquiry.id, &context.options).is_none() {
             self.send_verdict(inquiry, context);
         } else {

@@ -7,13 +7,13 @@
 //! Another group may already show a commit that is still an intent here. So a latest read gets its epoch only after each
 //! overlapping intent is resolved, or reported as undecided in answer to an inquiry that was sent after the read arrived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochstore_index::UpdatePriority;
 use epochstore_protocol::{CommitId, Epoch, GroupId};
 
 use super::coordinator::describe_groups;
+use super::priority::Precedence;
 use super::reads::Read;
 use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
@@ -24,9 +24,13 @@ use crate::message::{Demand, InquiryRound, PrepareRequest, TransactionMessage};
 const BLOCKING_INTENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Upper bound of the reads that wait for coordinators.
 const BLOCKED_READ_COUNT_MAX: usize = 1 << 14;
+/// Upper bound of the remembered aborts.
+const ABORTED_ID_COUNT_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Participant {
+    /// The last aborted commits. The state records only those that had an intent, and a `Prepare` can follow the abort.
+    aborted_ids: VecDeque<CommitId>,
     /// One per intent.
     watches: BTreeMap<CommitId, IntentWatch>,
     blocked_reads: Vec<BlockedRead>,
@@ -64,6 +68,10 @@ struct BlockedRead {
 impl Participant {
     pub fn is_idle(&self) -> bool {
         self.watches.is_empty() && self.blocked_reads.is_empty()
+    }
+
+    pub fn is_recently_aborted(&self, id: CommitId) -> bool {
+        self.aborted_ids.contains(&id)
     }
 
     pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
@@ -112,7 +120,7 @@ impl Leader {
         let error = match part.and_then(|part| self.check_deferred_conflicts(id, &part.update).map(|()| part)) {
             Ok(part) => {
                 let waiter = Waiter::Vote { coordinator, attempt, id };
-                return self.append_entry(Entry::Prepare { part, coordinator }, waiter, context);
+                return self.append_or_defer(Entry::Prepare { part, coordinator }, waiter, context);
             }
             Err(error) => error,
         };
@@ -139,6 +147,9 @@ impl Leader {
         }
         if let Some(coordinator) = coordinator {
             send_transaction(self.group, coordinator, TransactionMessage::Resolved(id), context);
+        } else if !self.participant.is_recently_aborted(id) {
+            self.participant.aborted_ids.truncate(ABORTED_ID_COUNT_MAX - 1);
+            self.participant.aborted_ids.push_front(id);
         }
     }
 
@@ -180,12 +191,11 @@ impl Leader {
         }
     }
 
-    /// Shortens the timeout of intents that block a commit of `priority`.
-    pub(super) fn expedite_intents(&mut self, intents: &[CommitId], priority: UpdatePriority, context: &Context) {
+    /// Shortens the timeout of intents that block a commit of `precedence`.
+    pub(super) fn expedite_intents(&mut self, intents: &[CommitId], precedence: Precedence, context: &Context) {
         for id in intents {
+            let has_precedence = self.find_intent_precedence(*id).is_some_and(|held| held > precedence);
             if let Some(watch) = self.participant.watches.get_mut(id) {
-                let has_precedence =
-                    self.replica.state.index.get_intent(*id).is_some_and(|held| held.get_priority() > priority);
                 let timeout = if has_precedence { context.options.intent_timeout } else { BLOCKING_INTENT_TIMEOUT };
                 watch.expedite_abort(context.now.monotonic, timeout);
             }

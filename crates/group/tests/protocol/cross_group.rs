@@ -320,6 +320,32 @@ fn a_container_rollback_passes_a_concurrent_array_rollback_in_one_attempt() {
 }
 
 #[test]
+fn the_older_of_two_conflicting_rollbacks_passes_in_one_attempt() {
+    for is_older_late in [true, false] {
+        let mut cluster = Cluster::start(1);
+        let epoch = cluster.write(&[FIRST, SECOND], 1).0;
+        let prompt_servers = [cluster.get_replicas(FIRST), cluster.get_replicas(SECOND)].concat();
+        let mut replicas = cluster.list_groups().into_iter().map(|group| (group, cluster.get_replicas(group)));
+        let (late_group, late_server) = replicas
+            .find_map(|(group, servers)| Some((group, servers.into_iter().find(|it| !prompt_servers.contains(it))?)))
+            .unwrap();
+        cluster.get_server(late_server).disk_delay = Duration::from_secs(2);
+        let [older, newer] = [is_older_late, !is_older_late].map(|is_late| {
+            let groups = &[FIRST, SECOND, late_group][..2 + usize::from(is_late)];
+            let mut commit = cluster.build_metadata_commit(groups, &Mutation::Rollback { object: None, epoch });
+            commit.parts.iter_mut().for_each(|part| part.writes[0].push(Mutation::DestroyObject(ARRAY)));
+            commit
+        });
+        let [late, prompt] = if is_older_late { [&older, &newer] } else { [&newer, &older] };
+        let late_token = cluster.submit_commit(late);
+        cluster.run_until(|cluster| cluster.get_view(SECOND).unwrap().index.get_intent(late.id).is_some());
+        let prompt_token = cluster.submit_commit(prompt);
+        let result = cluster.wait_for_reply(if is_older_late { late_token } else { prompt_token });
+        assert!(result.is_ok(), "is_older_late={is_older_late}: {result:?}");
+    }
+}
+
+#[test]
 fn an_intent_outlasts_its_timeout_while_its_commit_waits_for_a_late_vote() {
     let mut cluster = Cluster::start_with(1, |options| options.intent_timeout = Duration::from_secs(2));
     let prompt_servers = [cluster.get_replicas(FIRST), cluster.get_replicas(SECOND)].concat();
