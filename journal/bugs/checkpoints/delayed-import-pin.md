@@ -7,6 +7,9 @@
 **Cause.** The pin was a separate request after the promotion, which every part could send.
 
 **Fix.** The log entry that completes the checkpoint also pins it, and a repetition of it does not. So retention cannot delete it in between either.
-An import that release 0.6.0 left between its promotion and its pin stays unpinned.
 
-**Tests.** `only_the_completing_promotion_pins`, and the case `delayed_import_restores_pin`.
+**After an upgrade,** an import that release 0.6.0 had left between its promotion and its pin stayed unpinned, and in a model's test retention deleted it. An import's record now has
+one more byte. The repetition pins if an unfinished record lacks it, as that release did. The same test found that a copy which that release had begun kept its source
+for 7 days, because the lease's name has changed. A complete copy now releases both names, which costs one request.
+
+**Tests.** `only_the_completing_promotion_pins`, and the cases `delayed_import_restores_pin` and `upgraded_import_loses_pin`. Only a script with both releases has shown the lease.

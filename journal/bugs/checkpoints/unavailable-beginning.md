@@ -9,6 +9,8 @@ attempt.
 
 **Fix.** They report `OutcomeUnknown`.
 
+A later test found the same in an import and a copy, also after their commit. They now report it from their takeover on (`unavailable_import_fences_job`).
+
 **Rejected.** Undoing the draw needs the pool that has just failed to answer.
 
 **Cost.** None.

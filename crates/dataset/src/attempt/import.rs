@@ -16,7 +16,7 @@ use std::time::Duration;
 use epochstore_archive::ArchiveId;
 use epochstore_client::run_settings::{IMPORTS_DKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Container, Epoch, Error, KeyRange, Object, ReadPosition, Result, Snapshot, Versioned};
-use epochstore_protocol::{CatalogVersion, RunMarker, SnapshotKind};
+use epochstore_protocol::{CatalogVersion, CheckpointChange, RunMarker, SnapshotKind};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -93,16 +93,24 @@ struct ImportRecord {
     /// Follows the other fields if it exists, because release 0.6 stored only those.
     #[serde(skip)]
     source: Option<CopySource>,
+    /// False in a record of release 0.6, which pinned after the promotion. It follows the other fields without a `source`.
+    #[serde(skip)]
+    pins_at_promotion: bool,
 }
 
 impl ImportRecord {
     fn encode_value(self) -> Vec<u8> {
-        self.source.map_or_else(|| encode_record(&self), |source| encode_record(&(self, source)))
+        match self.source {
+            Some(source) => encode_record(&(self, source)),
+            None => encode_record(&(self, self.pins_at_promotion)),
+        }
     }
 
     fn decode_value(bytes: &[u8]) -> Result<Self> {
-        let with_source = decode_record(bytes).map(|(record, source)| Self { source: Some(source), ..record });
-        with_source.or_else(|_| decode_record(bytes))
+        decode_record(bytes)
+            .map(|(record, source)| Self { source: Some(source), pins_at_promotion: true, ..record })
+            .or_else(|_| decode_record(bytes).map(|(record, pins_at_promotion)| Self { pins_at_promotion, ..record }))
+            .or_else(|_| decode_record(bytes))
     }
 }
 
@@ -127,6 +135,15 @@ async fn load_import_record(object: &Object, archive: ArchiveId) -> Result<Optio
 impl ImportAttempt {
     /// Returns the archive's attempt in `container`, which may have committed. It begins one if none can continue.
     pub(crate) async fn join(container: &Container, request: ImportRequest) -> Result<Self> {
+        let mut has_taken_over = false;
+        let result = Self::try_join(container, request, &mut has_taken_over).await;
+        // A restore changes only its hidden container.
+        result.map_err(
+            |error| if has_taken_over && request.guard.is_none() { error.mark_possibly_applied() } else { error },
+        )
+    }
+
+    async fn try_join(container: &Container, request: ImportRequest, has_taken_over: &mut bool) -> Result<Self> {
         let (run, object) = (Run::new_on_static_runtime(container.clone()), open_run_object(container));
         let identity = JobIdentity::new_import(*request.archive.0.first_chunk().expect("an id has 16 bytes"));
         Box::pin(verify_no_ordinary_arrays(&object)).await?;
@@ -163,7 +180,8 @@ impl ImportAttempt {
             }
             batch.put_value(&object, SETTINGS_DKEY, LAST_BEGIN_AKEY, identity.encode_value())?;
             match batch.commit().await {
-                Ok(_) | Err(Error::ConditionFailed(_)) => {}
+                Ok(_) => *has_taken_over = true,
+                Err(Error::ConditionFailed(_)) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -216,8 +234,14 @@ impl ImportAttempt {
         let (object, akey, mut batch) = (open_run_object(&container), attempt.format_key(), container.begin_batch());
         let restored_version = container.get_pool().get_session().get_restored_version();
         let record = encode_record(&AttemptRecord { attempt, status: AttemptStatus::Open });
-        let import_record =
-            ImportRecord { attempt, restored_version, is_finished: false, source: self.request.source }.encode_value();
+        let import_record = ImportRecord {
+            attempt,
+            restored_version,
+            is_finished: false,
+            source: self.request.source,
+            pins_at_promotion: true,
+        }
+        .encode_value();
         let begin_time = encode_record(&self.request.begin_time);
         batch.require_value(&object, ATTEMPTS_DKEY.as_bytes(), akey.as_bytes(), None)?;
         batch.put_value(&object, ATTEMPTS_DKEY.as_bytes(), akey.as_bytes(), record)?;
@@ -377,6 +401,9 @@ impl ImportAttempt {
         let Some(record) = record.filter(|record| record.value.attempt == attempt && !record.value.is_finished) else {
             return remove_candidate().await;
         };
+        if self.request.is_pinned && !record.value.pins_at_promotion {
+            container.change_checkpoint(attempt.into(), CheckpointChange::Pin).await?;
+        }
         let fenced_object = open_run_object(&self.open_container(attempt.serial + 1));
         match remove_attempt(&fenced_object, attempt, ArrayRemoval::Never, None).await {
             // The job that has taken over removes it.

@@ -140,7 +140,7 @@ impl Run {
         let import =
             Import::begin(self.get_container(), (header.id, header.file_count), &description, options, None, None)
                 .await?;
-        import.read_archive(&archive).await
+        import.read_archive(&archive).await.map_err(|error| report_begun_import(self.get_container(), error))
     }
 
     /// Like [`Self::export_checkpoint`] and then [`Self::import_checkpoint`] of `destination`, without an archive.
@@ -165,7 +165,13 @@ impl Run {
             let copy =
                 import.run_part(|file| plan.count_file_bytes(file), |file, pipeline| plan.load_file(file, pipeline));
             // All attempts in one destination share the lease, so the one that completes also releases that of an ended one.
-            source.retain_until_complete(destination_digest, copy).await
+            let outcome = source
+                .retain_until_complete(destination_digest, copy)
+                .await
+                .map_err(|error| report_begun_import(container, error))?;
+            // Release 0.6 named the lease after the attempt.
+            source.release_if_complete(import.attempt.get_id().serial, &outcome).await;
+            Ok(outcome)
         });
         match transfer.await {
             Err(error @ Error::NotFound(_)) if identifies_result(selector, options.part) => {
@@ -214,6 +220,11 @@ impl Run {
         checkpoint.close().await;
         result
     }
+}
+
+/// Returns the error of an import into `container` that may have fenced a job, or committed.
+fn report_begun_import(container: &Container, error: Error) -> Error {
+    if container.get_pool().is_read_only() { error } else { error.mark_possibly_applied() }
 }
 
 /// Reads one part of the archive of a checkpoint in `directory`, and checks every byte. It needs no pool.

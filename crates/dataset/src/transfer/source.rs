@@ -156,12 +156,17 @@ impl Source {
             result = Box::pin(part) => result?,
             never = self.renew_lease(&transfer_id) => match never {},
         };
+        self.release_if_complete(instance_id, &outcome).await;
+        Ok(outcome)
+    }
+
+    pub(super) async fn release_if_complete(&self, instance_id: u64, outcome: &TransferOutcome) {
+        let transfer_id = encode(&(self.id, instance_id));
         if outcome.missing_file_count == 0
             && let Err(error) = self.checkpoint.release_transfer(&transfer_id).await
         {
             tracing::warn!(snapshot = derive_lease_key(&transfer_id).format_name(), %error, "cannot delete the snapshot of a complete transfer");
         }
-        Ok(outcome)
     }
 
     async fn renew_lease(&self, transfer_id: &[u8]) -> Infallible {
