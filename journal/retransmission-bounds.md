@@ -32,5 +32,6 @@ A checkpoint ended this long after a client's partition, in seconds:
 ## Costs
 
 - One late peer raises the bound towards all peers. A partition during that time ends with TCP's backoff, or with the replacement of a silent connection after 12 s or more.
+- A peer whose acknowledgments are lost raises it too, and its connections then [sleep in the backoff](bugs/network/lost-acknowledgments.md) until the client sends a probe.
 - Without TCP timestamps the kernel measures no round trip of a repeated packet, so the bound rises later or not at all.
 - A change of the bound wakes every connection's task once.

@@ -5,7 +5,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use epochstore_placement::{GroupLayout, Placement};
-use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{
     CheckpointChange, Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest,
     ReadEpoch, Request, Response, Result, ServerId, ServerInstance, StripeScope, Ticket, UpdateAttempt, draw_random_id,
@@ -98,8 +97,7 @@ impl Call {
         if !self.is_transfer {
             session.shared.watchdog.map_check.record_wait(wait_duration);
         }
-        // In a congested network, a new connection would add to the queue.
-        let reconnect_timeout = RECONNECT_TIMEOUT + self.timer.get_deducted_duration(now).min(2 * RECONNECT_TIMEOUT);
+        let reconnect_timeout = self.timer.get_reconnect_timeout(now);
         if wait_duration < reconnect_timeout.min(timeout) {
             return Ok(());
         }

@@ -95,6 +95,15 @@ impl ProgressTimer {
         used_duration.min(wait_duration.saturating_sub(start_duration))
     }
 
+    /// Returns the silence after which the awaited connection is replaced. Queue time extends it, because a new connection
+    /// would add to the queue. A stall of the session ends that extension, so that the replacement precedes the expiry.
+    pub(crate) fn get_reconnect_timeout(&self, now: SessionTimes) -> Duration {
+        match self.get_used_duration(now, Duration::ZERO) >= RECONNECT_TIMEOUT {
+            true => RECONNECT_TIMEOUT,
+            false => RECONNECT_TIMEOUT + self.get_deducted_duration(now).min(2 * RECONNECT_TIMEOUT),
+        }
+    }
+
     /// Returns whether the wait must end. See [`Self::get_used_duration`].
     pub fn is_expired(&self, now: SessionTimes, silence: Duration) -> bool {
         self.get_used_duration(now, silence) > self.timeout
@@ -131,6 +140,21 @@ mod tests {
         assert_eq!(find_expiry(queued, Duration::MAX, true), Some(32));
         assert_eq!(find_expiry(queued, Duration::MAX, false), Some(121));
         assert_eq!([prompt, queued].map(|get_times| find_expiry(get_times, TIMEOUT, false)), [None, None]);
+    }
+
+    #[test]
+    fn a_connection_that_falls_silent_after_a_queue_is_replaced_before_the_timer_expires() {
+        let timer = ProgressTimer::new(TIMEOUT, make_times(0, 0, 0));
+        // The connection is silent from second 60 on, and the session's other requests advance until `end_second`.
+        let find_replacement = |end_second: u64| {
+            (60..1000).find(|&second| {
+                let now = make_times(second, second.min(end_second), second.min(end_second));
+                let silence = Duration::from_secs(second - 60);
+                assert!(!timer.is_expired(now, silence), "end_second={end_second} second={second}");
+                silence >= timer.get_reconnect_timeout(now)
+            })
+        };
+        assert_eq!([60, 70, 1000].map(find_replacement), [Some(72), Some(82), Some(96)]);
     }
 
     #[test]

@@ -1,8 +1,14 @@
-//! Replaces a connection that sleeps in TCP's backoff after a partition has healed. Linux 6.15 bounds that backoff itself.
+//! Ends the silence of a connection that sleeps in TCP's backoff.
+//!
+//! If this host's acknowledgments are lost, the server's kernel backs off, and nothing repeats them. A probe frame carries
+//! the acknowledgment, and is repeated until it arrives.
+//!
+//! If this host's kernel backs off after a partition has healed, the connection is replaced. Linux 6.15 bounds that backoff itself.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::PROGRESS_INTERVAL_MAX;
 use epochstore_protocol::{Error, Result};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -19,8 +25,9 @@ impl Connector {
     /// Examines the connection to `address` if it has long been silent. Connections have no timers, so that an idle
     /// process has no wakeups: call this at least once a second while requests wait.
     pub fn check_silence(&self, address: &str) {
-        if !is_backoff_bounded()
-            && self.get_unresponsive_time(address) >= Some(SILENCE_DURATION)
+        // A connection that waits in a server's queue gets a report within `PROGRESS_INTERVAL_MAX`, and so sends no probe.
+        let silence_min = if is_backoff_bounded() { PROGRESS_INTERVAL_MAX } else { SILENCE_DURATION };
+        if self.get_unresponsive_time(address) >= Some(silence_min)
             && let Some(connection) = self.0.connections.read().get(address)
         {
             connection.silence.notify_one();
@@ -35,7 +42,7 @@ impl Connection {
         loop {
             self.silence.notified().await;
             if count_packets_in_flight(stream) > 0 {
-                if Box::pin(has_path_recovered(stream)).await {
+                if !is_backoff_bounded() && Box::pin(has_path_recovered(stream)).await {
                     return Err(Error::Io("the connection was replaced after an outage of its path".to_owned()));
                 }
             } else if probe_time.is_none_or(|time| time.elapsed() >= SILENCE_DURATION) {

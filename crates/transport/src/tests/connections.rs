@@ -97,3 +97,34 @@ fn runtime_shutdown_fails_requests() {
         assert!(matches!(futures::executor::block_on(reply), Err(Error::Disconnected { .. })));
     }
 }
+
+#[tokio::test]
+async fn a_silent_connection_sends_probes_once_a_progress_report_is_overdue() {
+    let (credential, listener) = (Credential::generate_pool(), bind_listener("127.0.0.1:0".parse().unwrap()).unwrap());
+    let connector = Connector::new(credential.derive(Role::Administrator, None).unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    let _reply = connector.send_request(&address, &create_fetch(1), Payload::new());
+    let mut stream = limit_time(listener.accept()).await.unwrap().0;
+    let endpoint = crate::handshake::Endpoint::new(&stream, None, std::time::Instant::now()).unwrap();
+    let (signing_key, service) = (credential.secret.derive_signing_key(), TestService::default());
+    let handshake = crate::handshake::authenticate_client(&mut stream, &credential, &signing_key, endpoint, &service);
+    limit_time(handshake).await.unwrap();
+    read_message::<Request>(&mut stream, FrameKind::Request).await;
+    let repeat_checks = async {
+        loop {
+            connector.check_silence(&address);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let receive_probes = async {
+        for _ in 0..2 {
+            read_message::<()>(&mut stream, FrameKind::Probe).await;
+            let silence = connector.get_unresponsive_time(&address).unwrap();
+            assert!(silence >= timeouts::PROGRESS_INTERVAL_MAX || !crate::socket::is_backoff_bounded(), "{silence:?}");
+        }
+    };
+    tokio::select! {
+        () = repeat_checks => {}
+        () = receive_probes => {}
+    }
+}
