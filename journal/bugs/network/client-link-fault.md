@@ -16,5 +16,8 @@ and a second flow control.
 **Cost.** The call waits 4 s, or 16 s if an open connection falls silent. A tunnel takes two connections and 64 KiB at its proxy, loads that
 server's link, and stays in use after the direct link has recovered. `status` and `pool scrub` still need direct connections.
 
-**Tests.** `tunnel_needs_a_valid_credential_and_a_server_of_the_map_and_adds_no_rights`, and the cases `client_link_fault_fails_calls` and
+**Few proxies.** A model's test cut a client from 16 of 20 servers, and its calls timed out. It drew its proxies also from the servers that it could not reach, and each failure doubled the delay.
+It now prefers servers without a silent connection, a failed tunnel or a pending connect, and among those the ones that it has reached.
+
+**Tests.** `a_proxy_is_drawn_from_the_servers_with_the_best_links`, `tunnel_needs_a_valid_credential_and_a_server_of_the_map_and_adds_no_rights`, and the cases `client_link_fault_fails_calls` and
 `client_link_fault_during_job`.

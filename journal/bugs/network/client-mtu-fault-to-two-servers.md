@@ -18,4 +18,11 @@ It now takes 20 s. Connections for maps and pool requests always have small segm
 
 The case had to turn off segmentation offload. Its filter saw several small segments as one large packet, which no link does.
 
-**Tests.** The cases `client_mtu_fault_to_two_servers` and `client_mtu_fault_to_all_servers`.
+**On an overloaded host** a client sometimes needed minutes. The guess was that a late handshake omits the echo, but traces showed no such handshake.
+The first tunnel went through the other faulty server, and the client then waited for its attempt with small packets, for up to 6 s after late handshakes.
+Small packets pass this case's filter only as single retransmissions, in about 4 s, so that attempt succeeded, and all connections were then that slow.
+Now a proxy whose connection was silent, or whose tunnel has just failed, is avoided, and the next tunnel does not wait for the attempt with small packets.
+Of six concurrent runs on one core, five exceeded the limit of 150 s before. Now all took 85 to 89 s.
+It costs about one more tunnel attempt in the first 20 s if none opens.
+
+**Tests.** `a_proxy_is_drawn_from_the_servers_with_the_best_links`, and the cases `client_mtu_fault_to_two_servers` and `client_mtu_fault_to_all_servers`.

@@ -6,13 +6,13 @@
 //! connect advances or has no request, and each that fails delays the next for longer.
 //!
 //! A link that drops only large packets passes every handshake. So after a silent connection, the next one counts as open only
-//! once it has passed a large echo. If no tunnel passes it either, the fault is at one end, and a direct connection with
-//! small packets is tried.
+//! once it has passed a large echo. If a tunnel does not pass it either, the fault is at one end or on the link to that proxy.
+//! So a direct connection with small packets is tried beside the tunnels through other proxies.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, MapVersion, PoolMap, Result, ServerId, draw_random_id};
+use epochstore_protocol::{Error, MapVersion, PoolMap, Result, ServerEntry, ServerId, draw_random_id};
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -47,6 +47,10 @@ struct ConnectHistory {
     start_time: Instant,
     /// When the last tunnel failed, and the delay that follows.
     failure: Option<(Instant, Duration)>,
+    /// Whether the last tunnel opened, which shows that the server is not the cause of the silence.
+    has_tunnel_opened: bool,
+    /// The proxy of the last tunnel that failed.
+    failed_proxy: Option<ServerId>,
 }
 
 pub(super) struct TunnelRoutes {
@@ -54,6 +58,8 @@ pub(super) struct TunnelRoutes {
     connects: Mutex<HashMap<ServerId, ConnectHistory>>,
     /// The addresses whose direct link has not been tested since a silent connection was closed.
     suspected_addresses: Mutex<HashSet<String>>,
+    /// The addresses that this host has reached directly, unless a tunnel through them has failed since.
+    reached_addresses: Mutex<HashSet<String>>,
     /// When only small packets last reached a server.
     small_packet_time: Mutex<Option<Instant>>,
     small_packets_needed: Notify,
@@ -66,6 +72,7 @@ impl Default for TunnelRoutes {
             map: watch::Sender::default(),
             connects: Mutex::default(),
             suspected_addresses: Mutex::default(),
+            reached_addresses: Mutex::default(),
             small_packet_time: Mutex::default(),
             small_packets_needed: Notify::new(),
             attempts: Semaphore::new(ATTEMPT_COUNT_MAX),
@@ -97,8 +104,13 @@ impl TunnelRoutes {
     fn begin_connect(&self, address: &str) -> Option<(ServerId, Instant)> {
         let map = self.map.borrow().clone()?;
         let (server, entry) = map.find_server(address)?;
-        let create_history =
-            || ConnectHistory { changed_version: entry.changed_version, start_time: Instant::now(), failure: None };
+        let create_history = || ConnectHistory {
+            changed_version: entry.changed_version,
+            start_time: Instant::now(),
+            failure: None,
+            has_tunnel_opened: false,
+            failed_proxy: None,
+        };
         let mut connects = self.connects.lock();
         let history = connects.entry(server).or_insert_with(create_history);
         if history.changed_version != entry.changed_version {
@@ -107,10 +119,21 @@ impl TunnelRoutes {
         Some((server, history.start_time + scale_for_congestion(TUNNEL_DELAY)))
     }
 
-    fn record_attempt(&self, server: ServerId, is_successful: bool) {
+    fn set_reached(&self, address: &str, is_reached: bool) {
+        let mut addresses = self.reached_addresses.lock();
+        match is_reached {
+            true => addresses.insert(address.to_owned()),
+            false => addresses.remove(address),
+        };
+    }
+
+    fn record_attempt(&self, server: ServerId, (proxy, address): (ServerId, &str), is_successful: bool) {
+        self.set_reached(address, is_successful);
         if let Some(history) = self.connects.lock().get_mut(&server) {
             let delay = history.failure.map_or(ATTEMPT_DELAY, |(_, delay)| FAILURE_DELAY_MAX.min(2 * delay));
             history.failure = (!is_successful).then(|| (Instant::now(), delay));
+            history.has_tunnel_opened = is_successful;
+            history.failed_proxy = (!is_successful).then_some(proxy).or(history.failed_proxy);
         }
     }
 
@@ -119,16 +142,32 @@ impl TunnelRoutes {
         failure.is_none_or(|(time, delay)| time.elapsed() >= delay)
     }
 
+    /// Returns whether a tunnel to `server` waits for [`SLOW_SERVER_DELAY`].
+    fn is_tunnel_delayed(&self, server: ServerId) -> bool {
+        self.is_server_slow(server)
+            && !self.connects.lock().get(&server).is_some_and(|history| history.has_tunnel_opened)
+    }
+
     fn is_server_slow(&self, server: ServerId) -> bool {
         self.map.borrow().as_ref().and_then(|map| map.get_server(server)).is_some_and(|entry| entry.state.is_slow())
     }
 
-    /// Returns a random proxy, unless the pool does not reach `server` either.
+    /// Returns a random proxy, unless the pool does not reach `server` either. It prefers those whose links show no
+    /// fault, and then those that this host has reached.
     fn choose_proxy(&self, server: ServerId) -> Option<(ServerId, String)> {
         let map = self.map.borrow().clone()?;
         map.get_server(server).filter(|entry| entry.is_reachable())?;
         let others = map.iter_servers().filter(|(proxy, _)| *proxy != server);
-        let proxies = Vec::from_iter(others.filter(|(_, entry)| entry.is_reachable() && !entry.state.is_slow()));
+        let mut proxies = Vec::from_iter(others.filter(|(_, entry)| entry.is_reachable() && !entry.state.is_slow()));
+        let (connects, suspected, reached) =
+            (self.connects.lock(), self.suspected_addresses.lock(), self.reached_addresses.lock());
+        let failed_proxy = connects.get(&server).and_then(|history| history.failed_proxy);
+        let compute_rank = |(proxy, entry): &(ServerId, &ServerEntry)| {
+            let has_fault = Some(*proxy) == failed_proxy || suspected.contains(&entry.address);
+            (has_fault, connects.contains_key(proxy), !reached.contains(&entry.address))
+        };
+        let rank_min = proxies.iter().map(compute_rank).min()?;
+        proxies.retain(|proxy| compute_rank(proxy) == rank_min);
         let (proxy, entry) = proxies[(draw_random_id().ok()? as usize).checked_rem(proxies.len())?];
         Some((proxy, entry.address.clone()))
     }
@@ -162,10 +201,14 @@ impl ConnectionTask {
         let routes = &self.dialer.siblings.tunnel_routes;
         let is_small = self.dialer.is_any_server_accepted || routes.are_small_packets_needed();
         let size = if is_small { PacketSize::Small } else { PacketSize::Full };
-        let direct = async { Ok((self.open_stream(None, size).await?, None)) };
+        let direct = async {
+            let stream = self.open_stream(None, size).await?;
+            routes.set_reached(&self.connection.address, true);
+            Ok((stream, None))
+        };
         let route = (!self.dialer.is_any_server_accepted).then(|| routes.begin_connect(&self.connection.address));
         let Some((server, tunnel_time)) = route.flatten() else { return direct.await };
-        let start_time = Instant::now();
+        let (start_time, tunnel_failed) = (Instant::now(), Notify::new());
         let repeat_attempts = async {
             sleep_until(tunnel_time).await;
             loop {
@@ -181,8 +224,14 @@ impl ConnectionTask {
                         return tunnel;
                     },
                 }
-                if !is_small && let Some(stream) = Box::pin(self.open_small_packet_stream()).await {
-                    return (stream, None);
+                tunnel_failed.notify_waiters();
+            }
+        };
+        let repeat_small_packet_attempts = async {
+            loop {
+                tunnel_failed.notified().await;
+                if let Some(stream) = Box::pin(self.open_small_packet_stream()).await {
+                    return stream;
                 }
             }
         };
@@ -190,6 +239,7 @@ impl ConnectionTask {
             biased;
             result = direct => result,
             tunnel = repeat_attempts => return Ok(tunnel),
+            stream = repeat_small_packet_attempts, if !is_small => return Ok((stream, None)),
         };
         match result {
             // A firewall or a missing route fails a connect at once.
@@ -204,7 +254,7 @@ impl ConnectionTask {
     fn is_tunnel_needed(&self, server: ServerId, start_time: Instant) -> bool {
         let routes = &self.dialer.siblings.tunnel_routes;
         let Some(silence) = self.connection.get_unresponsive_time() else { return false };
-        let silence_min = match routes.is_server_slow(server) {
+        let silence_min = match routes.is_tunnel_delayed(server) {
             true => SLOW_SERVER_DELAY,
             false => scale_for_congestion(TUNNEL_DELAY).min(start_time.elapsed().saturating_sub(ATTEMPT_DELAY)),
         };
@@ -217,7 +267,7 @@ impl ConnectionTask {
         let (proxy, address) = routes.is_attempt_due(server).then(|| routes.choose_proxy(server))??;
         let open = self.open_stream(Some(&address), PacketSize::Full);
         let stream = timeout(scale_for_congestion(TUNNEL_TIMEOUT), open).await.ok().and_then(Result::ok);
-        routes.record_attempt(server, stream.is_some());
+        routes.record_attempt(server, (proxy, &address), stream.is_some());
         let stream = stream?;
         tracing::warn!(%server, %proxy, "this host cannot connect to a server, and reaches it through another");
         Some((stream, Some(proxy)))
@@ -234,5 +284,66 @@ impl ConnectionTask {
         }
         routes.small_packets_needed.notify_waiters();
         Some(stream)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use epochstore_protocol::{Incarnation, PoolParameters, ServerState};
+
+    use super::*;
+    use crate::Credential;
+
+    /// Returns the routes of a client that connects to server 0, which is slow, beside three other servers.
+    fn create_routes() -> TunnelRoutes {
+        let create_entry = |index| ServerEntry {
+            address: format!("server-{index}"),
+            fault_domain: String::new(),
+            state: if index == 0 { ServerState::Slow } else { ServerState::Up },
+            incarnation: Incarnation(1),
+            changed_version: MapVersion(1),
+        };
+        let pool = Credential::generate_pool().claims.pool;
+        let empty_map = PoolMap::new(PoolParameters { pool, group_count: 1, initial_server_count: 4 });
+        let routes = TunnelRoutes::default();
+        routes
+            .map
+            .send_replace(Some(Arc::new(PoolMap { servers: [0, 1, 2, 3].map(create_entry).into(), ..empty_map })));
+        routes.begin_connect("server-0").unwrap();
+        routes
+    }
+
+    #[test]
+    fn a_proxy_is_drawn_from_the_servers_with_the_best_links() {
+        let routes = create_routes();
+        // A uniform choice omits one of three proxies with a probability below 2^-500.
+        let assert_proxies = |expected: &[ServerId]| {
+            let proxies = BTreeSet::from_iter((0..1000).map(|_| routes.choose_proxy(ServerId(0)).unwrap().0));
+            assert_eq!(Vec::from_iter(proxies), expected);
+        };
+        assert_proxies(&[1, 2, 3].map(ServerId));
+        routes.begin_connect("server-1").unwrap();
+        assert_proxies(&[2, 3].map(ServerId));
+        routes.set_reached("server-2", true);
+        assert_proxies(&[ServerId(2)]);
+        routes.record_attempt(ServerId(0), (ServerId(2), "server-2"), false);
+        assert_proxies(&[ServerId(3)]);
+        routes.record_close("server-3", TUNNEL_DELAY);
+        assert_proxies(&[ServerId(1)]);
+        routes.record_close("server-1", TUNNEL_DELAY);
+        assert_proxies(&[2, 3].map(ServerId));
+    }
+
+    #[test]
+    fn a_tunnel_to_a_slow_server_is_delayed_unless_the_last_one_opened() {
+        let routes = create_routes();
+        assert!(routes.is_tunnel_delayed(ServerId(0)));
+        for is_successful in [true, false] {
+            routes.record_attempt(ServerId(0), (ServerId(1), "server-1"), is_successful);
+            routes.begin_connect("server-0").unwrap();
+            assert_eq!(routes.is_tunnel_delayed(ServerId(0)), !is_successful);
+        }
     }
 }
