@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, Result};
+use epochstore_protocol::{PARITY_COUNT_MIN, PoolMap, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -51,6 +51,8 @@ pub(super) struct VoterStatus {
     pub is_registered: bool,
     /// Whether its log ends where it did when a process was stopped cleanly.
     pub has_stopped_cleanly: bool,
+    /// Until it has seen a leader, the servers that its log marks as down or lagging. Its stored map can lack those marks.
+    pub absent_servers: Vec<ServerId>,
 }
 
 /// The voters that answered, this one included. `None` means that the server no longer has that voter's state.
@@ -100,6 +102,12 @@ fn is_unmarked(id: VoterId, membership: &Membership, newest: &Publication) -> bo
     })
 }
 
+fn list_absent_servers(logged: &Publication) -> Vec<ServerId> {
+    let servers = logged.map.iter().flat_map(|map| map.iter_servers());
+    let down_servers = servers.filter(|(_, entry)| !entry.is_reachable()).map(|(server, _)| server);
+    down_servers.chain(logged.get_history().lagging_voters.iter().copied()).collect()
+}
+
 /// Returns whether the `answers` of a majority include a log with every acknowledged change.
 ///
 /// Three unmarked voters do even if two disks are old. With one marked voter, two must suffice if the other two are
@@ -145,7 +153,11 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
     // The server of a voter that has just started may have evidence too.
     let mut surveyed_voters = Vec::new();
     // The stored map lags the log by seconds. The start of Raft reports a log that cannot be replayed.
-    let logged = LazyLock::new(|| replay_log(node, &voter.store).map(|(_, logged)| logged).unwrap_or_default());
+    let logged = LazyLock::new(|| {
+        let logged = replay_log(node, &voter.store).map(|(_, logged)| logged).unwrap_or_default();
+        *voter.absent_servers.lock() = list_absent_servers(&logged);
+        logged
+    });
     let find_newest_publication = || {
         // State of disk format 4 has no origin.
         let get_rank =
@@ -240,7 +252,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Result<Co
             _ if !is_verified
                 && let Some(map) = &known_map
                 && has_outdated_copies(&membership, (origin.map_entry, map), find_status, surveys.iter_answers())
-                && let Some(addresses) = surveys.find_unrestored_minority(&logged, map) =>
+                && let Some(addresses) = surveys.find_unrestored_minority(&logged, map, &longest.absent_servers) =>
             {
                 format!(
                     "most servers have copies of disks that are older than those of servers {addresses:?}; repeat the \

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_protocol::{
-    DownCounts, Error, PARITY_COUNT_MIN, PoolMap, ReplicaSummary, Result, ServerEntry, ServerInstance, ServerState,
-    VOTER_COUNT,
+    DownCounts, Error, PARITY_COUNT_MIN, PoolMap, ReplicaSummary, Result, ServerEntry, ServerId, ServerInstance,
+    ServerState, VOTER_COUNT,
 };
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -59,10 +59,13 @@ impl Survey {
         !self.is_registered && self.stored_position.instance.is_some_and(is_older)
     }
 
-    /// Returns whether `map` explains that the server lacks changes: it is down, and has not run again since its stored map.
-    fn was_absent(&self, map: &PoolMap) -> bool {
-        let entry = self.stored_position.instance.and_then(|stored| map.get_server(stored.server));
-        entry.is_some_and(|entry| !entry.is_reachable()) && !self.lacks_registration(map)
+    /// Returns whether a failure explains that the server lacks changes: it is down in `map` or among `absent_servers`, and
+    /// has not run again since its stored map.
+    fn was_absent(&self, map: &PoolMap, absent_servers: &[ServerId]) -> bool {
+        let is_marked = |ServerInstance { server, .. }| {
+            absent_servers.contains(&server) || map.get_server(server).is_some_and(|entry| !entry.is_reachable())
+        };
+        self.stored_position.instance.is_some_and(is_marked) && !self.lacks_registration(map)
     }
 }
 
@@ -170,14 +173,19 @@ impl SurveyResults {
 
     /// Returns the addresses of the servers whose disks have a change that `restored` lacks, if there are any, no server has
     /// registered, and the old disks outnumber both them and the tolerated failures.
-    pub fn find_unrestored_minority(&self, restored: &Publication, newest_map: &PoolMap) -> Option<Vec<&String>> {
+    pub fn find_unrestored_minority(
+        &self,
+        restored: &Publication,
+        newest_map: &PoolMap,
+        absent_servers: &[ServerId],
+    ) -> Option<Vec<&String>> {
         let (map_version, last_container) =
             (restored.get_versions().map, restored.catalog.get_catalog().last_container);
         let (newer, older): (Vec<_>, Vec<_>) = self.answers.iter().partition(|(_, survey)| {
             survey.stored_position.map_version > map_version
                 || survey.replica_bounds.find_missing_change(map_version, last_container).is_some()
         });
-        let old_count = older.iter().filter(|(_, survey)| !survey.was_absent(newest_map)).count();
+        let old_count = older.iter().filter(|(_, survey)| !survey.was_absent(newest_map, absent_servers)).count();
         let is_minority = !newer.is_empty() && old_count > newer.len().max(PARITY_COUNT_MIN);
         (is_minority && !self.answers.values().any(|survey| survey.is_registered))
             .then(|| newer.into_iter().map(|(address, _)| address).collect())

@@ -86,6 +86,8 @@ pub(crate) struct Voter {
     pub(super) is_start_forced: AtomicBool,
     /// Why the comparison with the other voters has not ended.
     pub wait_cause: Mutex<Option<String>>,
+    /// Set when the comparison replays the log.
+    pub absent_servers: Mutex<Vec<ServerId>>,
     /// The end of the log at the last clean stop.
     stopped_log_end: Option<LogEnd>,
     view: Arc<View>,
@@ -196,6 +198,7 @@ impl Voter {
             tenures: Mutex::default(),
             is_start_forced: AtomicBool::new(matches!(kind, StartKind::Survivor)),
             wait_cause: Mutex::default(),
+            absent_servers: Mutex::default(),
             stopped_log_end: clean_stop::load_record(&node.directory),
             view: node.view.clone(),
             has_recent_append: AtomicBool::new(false),
@@ -378,6 +381,10 @@ impl Voter {
             is_prompt: self.has_lateness_verdict.load(Ordering::Relaxed),
             is_registered: self.view.get_instance().is_some(),
             has_stopped_cleanly: self.stopped_log_end == Some(clean_stop::get_log_end(&self.store)),
+            absent_servers: match self.has_seen_leader.load(Ordering::Relaxed) {
+                true => Vec::new(),
+                false => self.absent_servers.lock().clone(),
+            },
         }
     }
 

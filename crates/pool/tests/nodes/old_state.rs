@@ -144,6 +144,29 @@ async fn old_voters_wait_beside_a_catalog_with_a_later_horizon() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voter_whose_failure_is_in_no_stored_map_has_no_old_disk() {
+    let mut cluster = Cluster::start(5).await;
+    store_catalogs(&cluster).await;
+    let old_disks = save_disks(&cluster, &[0, 1]);
+    let identity_paths = [4, 2].map(|index| cluster.get_directory(index).join("identity"));
+    let first_identity = std::fs::read(&identity_paths[0]).unwrap();
+    cluster.kill_servers([3]).await;
+    cluster.wait_for_state(3, ServerState::Down).await;
+    store_catalogs(&cluster).await;
+    let identities = [first_identity, std::fs::read(&identity_paths[1]).unwrap()];
+    cluster.kill_servers([4]).await;
+    cluster.wait_for_state(4, ServerState::Down).await;
+    cluster.create_container("storm").await;
+    cluster.kill_servers(0..3).await;
+    restore_disks(&cluster, &old_disks);
+    // A server stores a map up to 3 s after its voter has logged it.
+    identity_paths.iter().zip(identities).for_each(|(path, identity)| std::fs::write(path, identity).unwrap());
+    (0..5).for_each(|index| cluster.start_server(index));
+    cluster.wait_for_registrations().await;
+    assert_eq!(cluster.list_container_names().await, ["storm"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_absent_voters_and_two_old_disks_are_no_incomplete_restore() {
     let mut cluster = Cluster::start(5).await;
     store_catalogs(&cluster).await;
