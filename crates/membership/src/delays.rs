@@ -153,10 +153,12 @@ impl DelayTable {
         peaks.iter().map(|it| (it.unit, it.observer_unit, it.peak.get_value(now).as_millis() as u16)).collect()
     }
 
-    /// Samples decay on every server, so passing them around never renews them.
-    pub fn merge_samples(&mut self, now: Duration, samples: DelaySamples) {
+    /// Samples decay on every server and during the `transit_time` of their datagram, so passing them around never renews them.
+    pub fn merge_samples(&mut self, now: Duration, samples: DelaySamples, transit_time: Duration) {
         for (server, observer, milliseconds) in samples {
-            self.record_answer_delay(now, observer, server, Duration::from_millis(milliseconds.into()));
+            let initial_value = Duration::from_millis(milliseconds.into());
+            let delay = DecayingDelay { initial_value, start_time: Duration::ZERO }.get_value(transit_time);
+            self.record_answer_delay(now, observer, server, delay);
         }
     }
 
@@ -246,7 +248,7 @@ mod tests {
         for (observer, server) in [(9, 0), (9, 1), (2, 9)] {
             first.record_answer_delay(now, ServerId(observer), ServerId(server), SECOND);
         }
-        second.merge_samples(now, first.list_samples(now));
+        second.merge_samples(now, first.list_samples(now), Duration::ZERO);
         assert!(!second.is_pool_congested(now));
         second.record_answer_delay(now, ServerId(3), ServerId(4), SECOND * 2);
         assert!(second.is_pool_congested(now));
@@ -271,13 +273,24 @@ mod tests {
     fn samples_spread_between_servers_and_still_expire() {
         let ([mut first, mut second], start_time) = (<[DelayTable; 2]>::default(), Duration::ZERO);
         first.record_answer_delay(start_time, ServerId(6), ServerId(7), SECOND);
-        second.merge_samples(start_time, first.list_samples(start_time));
+        second.merge_samples(start_time, first.list_samples(start_time), Duration::ZERO);
         assert_eq!(second.get_response_timeout(start_time, Some(ServerId(7))), SECOND * 3);
         for now in (0..12).map(|seconds| start_time + SECOND * seconds) {
-            first.merge_samples(now, second.list_samples(now));
-            second.merge_samples(now, first.list_samples(now));
+            first.merge_samples(now, second.list_samples(now), Duration::ZERO);
+            second.merge_samples(now, first.list_samples(now), Duration::ZERO);
         }
         assert_eq!(second.list_samples(start_time + SECOND * 12), []);
+    }
+
+    #[test]
+    fn samples_expire_while_they_circulate_over_a_late_link() {
+        let ([mut first, mut second], transit_time) = (<[DelayTable; 2]>::default(), SECOND * 2);
+        first.record_answer_delay(Duration::ZERO, ServerId(6), ServerId(7), SECOND);
+        for now in (0..3).map(|round| transit_time * 2 * round) {
+            second.merge_samples(now + transit_time, first.list_samples(now), transit_time);
+            first.merge_samples(now + transit_time * 2, second.list_samples(now + transit_time), transit_time);
+        }
+        assert_eq!(first.list_samples(SECOND * 12), []);
     }
 
     #[test]
