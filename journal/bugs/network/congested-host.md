@@ -47,3 +47,6 @@ On a network that reorders packets, any later stall of 10 ms also counts as a lo
 In release builds, 24 writers beside 40 busy loops on one core, with 15% loss, made 224 to 258 writes, and 268 to 291 with 0.5.0; a debug build made 181.
 A verdict that also required late acknowledgments of eight probes gave 268 to 278, and five runs of the case's workload took 112 to 134 s. But three other runs, which
 started on overloaded cores, had 35 to 88 failures, so it was dropped.
+
+**With an MTU fault too** (`congested_host_with_mtu_fault`), 58 and 75 of 100 processes failed in two runs. After the changes to [the replacement of silent connections](lost-acknowledgments.md)
+and to [the choice of proxies](client-mtu-fault-to-two-servers.md), 2 and 3 failed, with "the pool made no progress". Those failures were not traced, and no further fix was tried.
