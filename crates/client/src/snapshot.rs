@@ -155,11 +155,12 @@ impl Container {
         &self,
         build_request: impl Fn(RequestToken, Epoch) -> PoolRequest,
     ) -> Result<Snapshot> {
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut minimum) = (0, Epoch::ZERO);
         loop {
             attempt_count += 1;
             let token = draw_random_id()?;
-            let attempt = self.close_epoch(token).and_then(|epoch| self.request_snapshot(build_request(token, epoch)));
+            let attempt =
+                self.close_epoch(token, minimum).and_then(|epoch| self.request_snapshot(build_request(token, epoch)));
             let result = tokio::select! {
                 biased;
                 result = attempt => result,
@@ -167,7 +168,10 @@ impl Container {
             };
             match result {
                 // The provisional pin expired while this process was paused, or the groups were stopped at the epoch.
-                Err(Error::EpochReclaimed { .. }) if attempt_count < SNAPSHOT_ATTEMPT_COUNT_MAX => {}
+                // If they restarted with a clock that was ahead, later readings of the clock are refused too.
+                Err(Error::EpochReclaimed { horizon, .. }) if attempt_count < SNAPSHOT_ATTEMPT_COUNT_MAX => {
+                    minimum = minimum.max(horizon);
+                }
                 result => return result,
             }
         }
@@ -189,11 +193,11 @@ impl Container {
     }
 
     /// Takes the provisional pin `token`. Returns an epoch that it protects, is closed, and covers every acknowledged write.
-    async fn close_epoch(&self, token: RequestToken) -> Result<Epoch> {
+    async fn close_epoch(&self, token: RequestToken, minimum: Epoch) -> Result<Epoch> {
         let (pool, session) = (self.get_pool(), self.get_session());
         // The clock is normally above the horizon and every group's last epoch, so that one round both learns and closes
         // the maximum. The order of the two steps is irrelevant: the epoch is chosen after both, while the pin holds.
-        let proposal = fetch_current_epoch(session).await?;
+        let proposal = fetch_current_epoch(session).await?.max(minimum);
         let groups = pool.list_groups();
         let close_groups = pool.find_highest_epoch(&groups, GroupRequest::Close(proposal));
         let (horizon, last_epoch) = try_join(self.freeze_horizon(token), close_groups).await?;

@@ -232,8 +232,10 @@ fn seeds_with_three_parities_pass() {
 fn seeds_that_once_failed_pass() {
     let link_seeds = [500_900_179, 500_900_985, 500_901_312, 500_903_584];
     let file_seeds = [1_000_000_686, 1_000_903_201, 1_000_903_416, 1_000_904_725, 1_000_904_876];
-    for seed in
-        [700_143, 710_053, 923_876, 7_001_053, 7_002_411, 507_000_253].into_iter().chain(link_seeds).chain(file_seeds)
+    for seed in [700_143, 710_053, 923_876, 7_001_053, 7_002_411, 8_203_108, 507_000_253]
+        .into_iter()
+        .chain(link_seeds)
+        .chain(file_seeds)
     {
         run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
     }
