@@ -79,6 +79,8 @@ pub struct DelayTable {
     units: Arc<FailureUnits>,
     /// The units whose reachable servers are all slow, in the map of `map_version`.
     slow_units: BTreeSet<ServerId>,
+    /// The servers that are slow or down in that map.
+    avoided_servers: BTreeSet<ServerId>,
     map_version: MapVersion,
 }
 
@@ -98,6 +100,8 @@ impl DelayTable {
                 BTreeSet::from_iter(servers.map(|(server, _)| self.units.get_unit(server)))
             };
             (self.slow_units, self.map_version) = (&list_units(true) - &list_units(false), map.version);
+            let avoided_servers = map.iter_servers().filter(|(_, it)| it.state.is_slow() || !it.is_reachable());
+            self.avoided_servers = avoided_servers.map(|(server, _)| server).collect();
         }
         self.units.clone()
     }
@@ -153,12 +157,16 @@ impl DelayTable {
         peaks.iter().map(|it| (it.unit, it.observer_unit, it.peak.get_value(now).as_millis() as u16)).collect()
     }
 
-    /// Samples decay on every server and during the `transit_time` of their datagram, so passing them around never renews them.
-    pub fn merge_samples(&mut self, now: Duration, samples: DelaySamples, transit_time: Duration) {
+    /// Samples decay on every server, but not in transit, so a late link renews those that it returns. A `sender` that is slow
+    /// or down therefore contributes only those of its own unit and of slow ones.
+    pub fn merge_samples(&mut self, now: Duration, sender: Option<ServerId>, samples: DelaySamples) {
+        let avoided_unit = sender.filter(|it| self.avoided_servers.contains(it)).map(|it| self.units.get_unit(it));
         for (server, observer, milliseconds) in samples {
-            let initial_value = Duration::from_millis(milliseconds.into());
-            let delay = DecayingDelay { initial_value, start_time: Duration::ZERO }.get_value(transit_time);
-            self.record_answer_delay(now, observer, server, delay);
+            let is_accepted = avoided_unit
+                .is_none_or(|unit| [server, observer].iter().any(|end| *end == unit || self.slow_units.contains(end)));
+            if is_accepted {
+                self.record_answer_delay(now, observer, server, Duration::from_millis(milliseconds.into()));
+            }
         }
     }
 
@@ -248,7 +256,7 @@ mod tests {
         for (observer, server) in [(9, 0), (9, 1), (2, 9)] {
             first.record_answer_delay(now, ServerId(observer), ServerId(server), SECOND);
         }
-        second.merge_samples(now, first.list_samples(now), Duration::ZERO);
+        second.merge_samples(now, None, first.list_samples(now));
         assert!(!second.is_pool_congested(now));
         second.record_answer_delay(now, ServerId(3), ServerId(4), SECOND * 2);
         assert!(second.is_pool_congested(now));
@@ -273,24 +281,27 @@ mod tests {
     fn samples_spread_between_servers_and_still_expire() {
         let ([mut first, mut second], start_time) = (<[DelayTable; 2]>::default(), Duration::ZERO);
         first.record_answer_delay(start_time, ServerId(6), ServerId(7), SECOND);
-        second.merge_samples(start_time, first.list_samples(start_time), Duration::ZERO);
+        second.merge_samples(start_time, None, first.list_samples(start_time));
         assert_eq!(second.get_response_timeout(start_time, Some(ServerId(7))), SECOND * 3);
         for now in (0..12).map(|seconds| start_time + SECOND * seconds) {
-            first.merge_samples(now, second.list_samples(now), Duration::ZERO);
-            second.merge_samples(now, first.list_samples(now), Duration::ZERO);
+            first.merge_samples(now, None, second.list_samples(now));
+            second.merge_samples(now, None, first.list_samples(now));
         }
         assert_eq!(second.list_samples(start_time + SECOND * 12), []);
     }
 
     #[test]
-    fn samples_expire_while_they_circulate_over_a_late_link() {
-        let ([mut first, mut second], transit_time) = (<[DelayTable; 2]>::default(), SECOND * 2);
-        first.record_answer_delay(Duration::ZERO, ServerId(6), ServerId(7), SECOND);
-        for now in (0..3).map(|round| transit_time * 2 * round) {
-            second.merge_samples(now + transit_time, first.list_samples(now), transit_time);
-            first.merge_samples(now + transit_time * 2, second.list_samples(now + transit_time), transit_time);
-        }
-        assert_eq!(first.list_samples(SECOND * 12), []);
+    fn slow_server_returns_only_the_samples_of_slow_units() {
+        let (mut delays, now, mut map) =
+            (DelayTable::default(), Duration::ZERO, crate::failure_units::tests::build_map(20, 20));
+        map.servers[..2].iter_mut().for_each(|entry| entry.state = epochstore_protocol::ServerState::Slow);
+        map.version = map.get_next_version();
+        delays.get_units(&map);
+        let samples = Vec::from_iter([0, 1, 7].map(|server| (ServerId(server), ServerId(8), 1000)));
+        delays.merge_samples(now, Some(ServerId(0)), samples.clone());
+        assert_eq!(delays.list_samples(now), samples[..2]);
+        delays.merge_samples(now, Some(ServerId(2)), samples.clone());
+        assert_eq!(delays.list_samples(now), samples);
     }
 
     #[test]

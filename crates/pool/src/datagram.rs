@@ -47,8 +47,6 @@ pub(crate) struct Datagram {
     leader: Option<LeaderHint>,
     time_floor: Duration,
     delay_samples: DelaySamples,
-    /// The sender's pool time, if it has one and there are samples.
-    sample_time: Option<Duration>,
     body: Body,
 }
 
@@ -221,16 +219,14 @@ pub(crate) fn send_ping(node: &Arc<Node>, map: &PoolMap, nonce: u64, ping: Ping)
 }
 
 fn seal_body(node: &Node, body: Body) -> Vec<u8> {
-    let (delay_samples, clock) = (node.detector.delays.list_samples(), &node.timekeeper.clock);
     let mut datagram = Datagram {
         format_version: WIRE_FORMAT_VERSION,
         sender: node.get_address().into(),
         incarnation: node.view.get_instance().map(|instance| instance.incarnation),
         versions: node.view.get_versions(),
         leader: node.view.get_leader().filter(|_| has_pool_state(node)),
-        time_floor: clock.get_floor(),
-        sample_time: (!delay_samples.is_empty() && clock.is_started()).then(|| clock.get_time()),
-        delay_samples,
+        time_floor: node.timekeeper.clock.get_floor(),
+        delay_samples: node.detector.delays.list_samples(),
         body,
     };
     let mut bytes = encode(&datagram);
@@ -308,10 +304,11 @@ pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSo
 }
 
 fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
-    let Datagram { sender, incarnation, versions, leader, time_floor, delay_samples, sample_time, body, .. } = datagram;
-    // The offsets between the servers' pool times cancel on any path that returns a sample.
-    let transit_time = sample_time.map(|time| node.timekeeper.clock.get_time().saturating_sub(time));
-    node.detector.delays.merge_samples(delay_samples, transit_time.unwrap_or_default());
+    let Datagram { sender, incarnation, versions, leader, time_floor, delay_samples, body, .. } = datagram;
+    if !delay_samples.is_empty() {
+        let server = node.view.get_map().and_then(|map| Some(map.find_server(&sender)?.0));
+        node.detector.delays.merge_samples(server, delay_samples);
+    }
     node.timekeeper.raise_floor(time_floor);
     if let Some(leader) = leader {
         node.detector.record_leader_hint();

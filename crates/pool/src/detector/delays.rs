@@ -38,8 +38,8 @@ impl Delays {
         self.table.lock().list_samples(self.get_time())
     }
 
-    pub fn merge_samples(&self, samples: DelaySamples, transit_time: Duration) {
-        self.table.lock().merge_samples(self.get_time(), samples, transit_time);
+    pub fn merge_samples(&self, sender: Option<ServerId>, samples: DelaySamples) {
+        self.table.lock().merge_samples(self.get_time(), sender, samples);
     }
 
     pub(super) fn get_response_timeout(&self, server: Option<ServerId>) -> Duration {

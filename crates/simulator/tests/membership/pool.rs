@@ -84,7 +84,7 @@ pub enum Message {
 }
 
 /// The sender, the receiver and the contents.
-type Packet = (ServerId, ServerId, (Duration, DelaySamples), Message);
+type Packet = (ServerId, ServerId, DelaySamples, Message);
 
 /// One server's work on one suspect.
 struct Task {
@@ -111,7 +111,7 @@ enum TaskKind {
 struct Server {
     id: ServerId,
     map: PoolMap,
-    inbox: VecDeque<(ServerId, (Duration, DelaySamples), Message)>,
+    inbox: VecDeque<(ServerId, DelaySamples, Message)>,
     delays: DelayTable,
     outages: OutageMonitor,
     next_round_time: Option<Duration>,
@@ -253,8 +253,8 @@ impl Pool {
             if server.id == self.leader && self.now.as_millis().is_multiple_of(POLICY_INTERVAL.as_millis()) {
                 self.run_speed_policy(server, faults);
             }
-            while let Some((sender, (send_time, samples), message)) = server.inbox.pop_front() {
-                server.delays.merge_samples(self.now, samples, self.now - send_time);
+            while let Some((sender, samples, message)) = server.inbox.pop_front() {
+                server.delays.merge_samples(self.now, Some(sender), samples);
                 self.handle_message(server, sender, message, faults);
             }
         }
@@ -263,7 +263,7 @@ impl Pool {
 
     fn send_message(&mut self, server: &mut Server, receiver: ServerId, message: Message) {
         self.outage_message_count += u64::from(matches!(message, Message::Outage(_)));
-        self.sent_packets.push((server.id, receiver, (self.now, server.delays.list_samples(self.now)), message));
+        self.sent_packets.push((server.id, receiver, server.delays.list_samples(self.now), message));
     }
 
     fn run_timers(&mut self, server: &mut Server) {
