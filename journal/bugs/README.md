@@ -37,7 +37,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [index-shard-claims](checkpoints/index-shard-claims.md): A reader waited for a paused reader.
 - [killed-keep](checkpoints/killed-keep.md): A killed `checkpoint keep` showed a count that a delayed deletion ignored; open for read-only credentials.
 - [late-close](checkpoints/late-close.md): A live rank's close that took 5 s lost the checkpoint.
-- [late-space-of-killed-job](checkpoints/late-space-of-killed-job.md): The space of a killed job can return too late.
+- [late-space-of-killed-job](checkpoints/late-space-of-killed-job.md): Three checkpoints took a whole small target.
 - [open-of-deleted-checkpoint](checkpoints/open-of-deleted-checkpoint.md): An open succeeded for a checkpoint that retention had just deleted.
 - [overwritten-strings](checkpoints/overwritten-strings.md): Overwritten strings were kept.
 - [own-commit-stops-next-attempt](checkpoints/own-commit-stops-next-attempt.md): A job's own commit stopped its next attempt.
@@ -51,6 +51,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [resumed-retention](checkpoints/resumed-retention.md): Resumed retention deleted the last checkpoint.
 - [retention-counts-unreadable](checkpoints/retention-counts-unreadable.md): Retention deleted the last readable checkpoint.
 - [rollback-forgets-imports](checkpoints/rollback-forgets-imports.md): A rollback forgot that an import had finished.
+- [scattered-restart](checkpoints/scattered-restart.md): A restart of tiny scattered patches takes quadratic time (open).
 - [shared-commit-hangs](checkpoints/shared-commit-hangs.md): Shared commits hung or were refused in six ways.
 - [stored-size-of-freed-units](checkpoints/stored-size-of-freed-units.md): The stored size counted freed units.
 - [unavailable-beginning](checkpoints/unavailable-beginning.md): A beginning that reported no change had fenced the running job.
@@ -226,6 +227,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [rank-crash-after-refused-commit](native/rank-crash-after-refused-commit.md): An MPI rank crashed once after a refused commit (open).
 - [signal-handler-reentry](native/signal-handler-reentry.md): `exit` and `rename` in a signal handler hung.
 - [static-zstd-symbols](native/static-zstd-symbols.md): The static library replaced the application's zstd.
+- [valgrind-crash](native/valgrind-crash.md): Every program crashed under Valgrind.
 
 ## network
 
@@ -236,6 +238,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [client-mtu-fault](network/client-mtu-fault.md): A client's link that dropped only large packets failed its calls.
 - [client-mtu-fault-to-two-servers](network/client-mtu-fault-to-two-servers.md): Calls time out if a client's links to two servers drop only large packets.
 - [congested-host](network/congested-host.md): Hundreds of writers behind one slow link timed out.
+- [delay-samples-never-expire](network/delay-samples-never-expire.md): Beside late racks, the detector's timeouts stayed high.
 - [extended-timeouts](network/extended-timeouts.md): Calls that had to fail took up to seven timeouts, and `connect` took none.
 - [held-servers-block-verdicts](network/held-servers-block-verdicts.md): Late servers blocked the verdicts on lossy ones.
 - [late-answer-hidden](network/late-answer-hidden.md): A later request hid a late answer.
@@ -248,6 +251,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [late-votes](network/late-votes.md): A commit across groups never finished beside a late index replica.
 - [loss-evicts-readers](network/loss-evicts-readers.md): Packet loss made servers close their readers' connections.
 - [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
+- [lost-acknowledgments](network/lost-acknowledgments.md): A writer behind a slow link timed out while its server's kernel backed off.
 - [no-tunnel-to-slow-server](network/no-tunnel-to-slow-server.md): A client's broken link to a slow server failed reads.
 - [partial-link-faults](network/partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [queued-datagrams](network/queued-datagrams.md): A local queue made healthy servers exclude themselves.
@@ -266,6 +270,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [backup-relies-on-uncommitted-abort](objects/backup-relies-on-uncommitted-abort.md): A backup answered reads after an abort that was not committed.
 - [closed-standard-streams](objects/closed-standard-streams.md): `put` took a closed stdin for an empty input.
 - [concurrent-rollbacks](objects/concurrent-rollbacks.md): Rollbacks of a container and of arrays aborted each other.
+- [equal-rollbacks-abort-each-other](objects/equal-rollbacks-abort-each-other.md): Concurrent rollbacks aborted each other beside late servers.
 - [get-abandons-lease](objects/get-abandons-lease.md): A long get gave up its lease.
 - [half-applied-commit](objects/half-applied-commit.md): A latest read saw half of a cross-group commit.
 - [legacy-punch-replay](objects/legacy-punch-replay.md): The replay of a format 4 log could drop an acknowledged write.
@@ -297,6 +302,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [epochs-ahead-of-clocks](pool/epochs-ahead-of-clocks.md): Epochs were up to a year ahead of the clocks.
 - [exclusion-after-crash](pool/exclusion-after-crash.md): `pool exclude` ignored a server that had just failed.
 - [host-list-domain](pool/host-list-domain.md): A fault domain after a host list applied only to its last entry.
+- [late-majority-of-voters](pool/late-majority-of-voters.md): Three late voters stop the pool service (open).
 - [late-pool-updates](pool/late-pool-updates.md): A paused server's late update undid a later one.
 - [late-update-undoes-later-one](pool/late-update-undoes-later-one.md): A timed-out update undid later acknowledged calls.
 - [late-verdicts-beyond-parities](pool/late-verdicts-beyond-parities.md): Late servers were marked down beyond the parities.
@@ -316,6 +322,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [server-removal](pool/server-removal.md): Accepted changes of the pool map ended a quorum or a tolerance.
 - [status-tolerance](pool/status-tolerance.md): `status` tolerated more failures than the pool did.
 - [substitutes-keep-fragments](pool/substitutes-keep-fragments.md): After a maintenance window or a slow server, data no longer returned to its racks.
+- [substitutes-not-vacated](pool/substitutes-not-vacated.md): Fragments can stay on substitutes.
 - [three-fragments-in-a-rack-count-as-imbalance](pool/three-fragments-in-a-rack-count-as-imbalance.md): With 15+3, a maintenance was accepted while stripes had three fragments in one rack.
 - [two-wrong-clocks](pool/two-wrong-clocks.md): Two wrong clocks expired a valid credential.
 - [unsafe-membership-changes](pool/unsafe-membership-changes.md): `pool exclude` and `pool extend` ended the promised redundancy.
@@ -356,6 +363,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [flush-lost-in-restore](recovery/flush-lost-in-restore.md): An attempt committed without a flush that a restore had removed.
 - [forgotten-log-positions](recovery/forgotten-log-positions.md): An accepted loss ended the detection of old disks for idle groups.
 - [handles-after-restore](recovery/handles-after-restore.md): A restored pool accepted writes to an array that it lacked.
+- [image-encoding-sorts-pieces](recovery/image-encoding-sorts-pieces.md): The encoding of an index spent most of its time in a sort.
 - [large-index-blocks-network-thread](recovery/large-index-blocks-network-thread.md): A large index got healthy servers marked down, and a restart never ended.
 - [last-index-replica](recovery/last-index-replica.md): A group with fewer than two logs stopped the pool for good.
 - [late-recovery-request](recovery/late-recovery-request.md): A `pool recover` request ran after its command had ended.
@@ -375,6 +383,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [sequential-stop](recovery/sequential-stop.md): A pool that was stopped server by server needed the last three to start.
 - [silent-loss-in-recovery](recovery/silent-loss-in-recovery.md): `pool recover` lost changes silently.
 - [slow-replica-adoption](recovery/slow-replica-adoption.md): After a restart of the pool, groups waited for a slow replica.
+- [snapshot-in-restart-gap](recovery/snapshot-in-restart-gap.md): A snapshot failed after a restart with a clock that was ahead.
 - [split-after-recovery](recovery/split-after-recovery.md): Running servers kept a history that `pool recover` had discarded.
 - [stopped-drained-servers](recovery/stopped-drained-servers.md): Stopped drained servers count towards the limit of down servers (open).
 - [three-replicas-beside-witness](recovery/three-replicas-beside-witness.md): Three lost disks beside a witness lose a group's index, which is open.
@@ -429,6 +438,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [scrub-count-too-early](storage/scrub-count-too-early.md): `pool scrub` printed too few corrupt fragments.
 - [scrub-waits-for-down-server](storage/scrub-waits-for-down-server.md): `pool scrub` waited for a paused server for ever.
 - [second-failed-disk](storage/second-failed-disk.md): A second server with a failed disk stopped all writes.
+- [slow-compaction-fails-write](storage/slow-compaction-fails-write.md): A slow compaction failed a write.
 - [swapped-disks-without-replicas](storage/swapped-disks-without-replicas.md): An upgrade adopted another server's disk that had no index replica.
 - [unallocated-reserve](storage/unallocated-reserve.md): A full file system stopped a pool or a start.
 - [unmonitored-disk](storage/unmonitored-disk.md): Unreadable and hung disks counted as redundancy.
