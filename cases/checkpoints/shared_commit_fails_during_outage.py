@@ -10,12 +10,12 @@ from checkpoints_support import attach_copy
 from support import assert_equal, assert_true, list_complete_steps, run_case
 
 SERVER_COUNT = 6
-TIMEOUT_SECONDS = 60
+WAIT_SECONDS = 60
 
 
 def describe_failure(commit):
     try:
-        commit.wait(TIMEOUT_SECONDS)
+        commit.wait(WAIT_SECONDS)
     except epochstore.Error as error:
         return f"{type(error).__name__}: {error}"
     return "success"

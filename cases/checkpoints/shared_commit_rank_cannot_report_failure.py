@@ -12,7 +12,7 @@ from pathlib import Path
 import epochstore
 from support import assert_equal, assert_true, list_complete_steps, run_case, run_process
 
-TIMEOUT_SECONDS = 10
+WAIT_SECONDS = 10
 WRITER_SCRIPT = f"""
 import contextlib, pickle, sys
 import epochstore
@@ -20,7 +20,7 @@ checkpoint = pickle.load(open("handle", "rb"))
 if sys.argv[1] == "put":
     with contextlib.suppress(epochstore.PermissionDeniedError):
         checkpoint.define("field", 2, "i4")[1] = 1
-checkpoint.start_shared_commit().wait({TIMEOUT_SECONDS})
+checkpoint.start_shared_commit().wait({WAIT_SECONDS})
 """
 
 
@@ -43,7 +43,7 @@ def check_behaviour(pool):
         assert_true(not commit.is_done(), "the commit has ended without one of its writers")
         checkpoint.abort()
         with contextlib.suppress(epochstore.ConditionFailedError):
-            commit.wait(TIMEOUT_SECONDS)
+            commit.wait(WAIT_SECONDS)
     assert_equal(list_complete_steps(run), [], "the complete steps")
     return "the writer's wait returned the denial"
 

@@ -14,7 +14,7 @@ import epochstore
 from support import assert_equal, assert_true, capture_refusal, list_complete_steps, run_case, wait_until
 
 ROW_LENGTH = 1 << 20
-TIMEOUT_SECONDS = 60
+WAIT_SECONDS = 60
 
 
 def make_row(step, index):
@@ -27,7 +27,7 @@ def put_row(checkpoint, index):
 
 def describe_result(commit):
     try:
-        return commit.wait(TIMEOUT_SECONDS)
+        return commit.wait(WAIT_SECONDS)
     except epochstore.Error as error:
         return f"{type(error).__name__}: {error}"
 
@@ -87,7 +87,7 @@ def check_completion_without_calls(pool, run):
     rank = Rank(checkpoint, 1)
     pool.kill_server(1)
     Rank(checkpoint, 2, "exit")
-    assert_true(wait_until(lambda: list_complete_steps(pool.open_run()) == [1], TIMEOUT_SECONDS), "no checkpoint")
+    assert_true(wait_until(lambda: list_complete_steps(pool.open_run()) == [1], WAIT_SECONDS), "no checkpoint")
     verify_rows(pool, 1)
     expected = commit.wait()
     assert_equal(rank.get_result(), expected, "the result of a rank")
@@ -105,19 +105,30 @@ def check_paused_rank(pool, run):
     verify_rows(pool, 2)
 
 
-def check_failure(commit, ranks, expected_text):
+def check_failure(commit, ranks, *expected_texts):
     expected = describe_result(commit)
-    assert_true(expected_text in str(expected), f"expected {expected_text!r}, got {expected}")
+    assert_true(any(text in str(expected) for text in expected_texts), f"expected {expected_texts}, got {expected}")
     assert_equal([rank.get_result() for rank in ranks], [expected] * len(ranks), "the results of the ranks")
 
 
 def check_failed_ranks(pool, run):
     checkpoint, commit = start_owner(run, 4)
-    first_rank, killed_rank = Rank(checkpoint, 1), Rank(checkpoint, 2, "stop")
-    killed_rank.process.kill()
+    first_rank, paused_rank = Rank(checkpoint, 1), Rank(checkpoint, 2, "stop")
     assert_pending(commit)
     checkpoint.abort()
     check_failure(commit, [first_rank], "was aborted")
+    paused_rank.process.kill()
+
+    # The owner's periodic check of its host's processes (CK28) can precede the abort.
+    checkpoint, commit = start_owner(run, 4)
+    first_rank, killed_rank = Rank(checkpoint, 1), Rank(checkpoint, 2, "stop")
+    killed_rank.process.kill()
+    death_text = f"process {killed_rank.process.pid} has ended without closing"
+    error = capture_refusal(lambda: commit.wait(1), epochstore.Error)
+    is_pending = isinstance(error, epochstore.CommitPendingError)
+    assert_true(is_pending or death_text in str(error), f"the wait after the rank's death gave {error!r}")
+    checkpoint.abort()
+    check_failure(commit, [first_rank], "was aborted", death_text)
 
     checkpoint, commit = start_owner(run, 5)
     check_failure(commit, [Rank(checkpoint, 1), Rank(checkpoint, 2, "fail")], "a rank has failed")

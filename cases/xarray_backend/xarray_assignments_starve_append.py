@@ -12,7 +12,7 @@ import epochstore
 from epochstore.zarr_store import ZarrStore
 from support import IS_CONTROL, assert_equal, assert_true, run_case
 
-TIMEOUT_SECONDS = 60
+WAIT_SECONDS = 60
 
 
 def build_records(record_count):
@@ -42,9 +42,9 @@ def check_behaviour(pool):
     thread = threading.Thread(target=lambda: build_records(4).to_zarr(store, append_dim="time"), daemon=True)
     start_time = time.monotonic()
     thread.start()
-    thread.join(TIMEOUT_SECONDS)
+    thread.join(WAIT_SECONDS)
     writer.kill()
-    assert_true(not thread.is_alive(), f"the append has not returned after {TIMEOUT_SECONDS} s")
+    assert_true(not thread.is_alive(), f"the append has not returned after {WAIT_SECONDS} s")
     assert_equal(zarr.open_array(store, path="flag").shape, (7,), "shape")
     return f"the append took {time.monotonic() - start_time:.1f} s"
 
