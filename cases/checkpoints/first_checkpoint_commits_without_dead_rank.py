@@ -1,7 +1,7 @@
 """A run's first checkpoint must not commit if a C rank has died between a flush and its remaining puts.
 
 This is rank_dies_after_flush without the earlier checkpoints, with which the commit compares its coverage.
-Promises: CK1, CK9 (known bug K4). Kind: one killed client. The control lets the rank finish and close its handle.
+Promises: CK1, CK9. Kind: one killed client. The control lets the rank finish and close its handle.
 """
 
 import re

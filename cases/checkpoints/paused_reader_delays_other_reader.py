@@ -2,7 +2,7 @@
 
 4,200 writers with many decompositions make the commit defer its directories. One reader is stopped by SIGSTOP as soon
 as its first get has written to the run. Another reader's first get must then take about as long as it does alone.
-Promise: B6 (known bug K42; CK23 allows 2 s). Kind: one paused client. The control starts no first reader.
+Promise: B6 (CK23 allows 2 s). Kind: one paused client. The control starts no first reader.
 """
 
 import multiprocessing

@@ -2,7 +2,7 @@
 
 Three processes repeatedly take over a run with an incremental variable, and are paused when a server fails. An operator then
 deletes an old checkpoint, if a put of a fenced job shows a pending fence.
-Promises: B6, FM5; K37. Kind: paused clients and one killed server. The control pauses them between their calls.
+Promises: B6, FM5. Kind: paused clients and one killed server. The control pauses them between their calls.
 """
 
 import itertools

@@ -3,7 +3,7 @@
 The rank puts and flushes the first half of a variable that has a fill value, and is killed before the second half. With
 keep_count=1, the incomplete checkpoint must not replace the complete one. Before that, a rank flushes all its puts and
 closes its handle only after the commit, which must fail too.
-Promises: CK1, CK9, CK18 (known bug K4). Kind: one killed client. The control lets the rank finish and close its handle.
+Promises: CK1, CK9, CK18. Kind: one killed client. The control lets the rank finish and close its handle.
 """
 
 import os

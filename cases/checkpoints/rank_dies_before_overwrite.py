@@ -1,7 +1,7 @@
 """A commit must fail if a C rank has written and flushed a whole variable, and has died before it overwrote a part.
 
 Only its missing close distinguishes it from a rank that has finished.
-Promises: CK1, CK9 (known bug K4). Kind: one killed client. The control lets the rank finish and close its handle.
+Promises: CK1, CK9. Kind: one killed client. The control lets the rank finish and close its handle.
 """
 
 from rank_dies_after_flush import SOURCE

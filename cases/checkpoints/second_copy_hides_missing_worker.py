@@ -1,6 +1,6 @@
 """A writer count of processes must fail the commit if one worker holds two copies, and another never starts.
 
-Promise: CK9 (known bug K5). Kind: a worker that does not start. In the control, the first worker holds one copy.
+Promise: CK9. Kind: a worker that does not start. In the control, the first worker holds one copy.
 """
 
 import pickle

@@ -1,7 +1,7 @@
 """A commit with a writer count must fail if one worker never started, although another one has unpickled two handles.
 
 Each of two workers gets two variables in separate messages, as tasks of a process pool do. The second worker never runs.
-Promise: CK9 (known bug K5). Kind: one worker that does not start. The control sends both variables in one message.
+Promise: CK9. Kind: one worker that does not start. The control sends both variables in one message.
 """
 
 import multiprocessing

@@ -1,7 +1,7 @@
 """After the servers' clocks are corrected, checkpoints must have the right time, or `status` must report the offset.
 
 The pool starts once with all clocks a year ahead and stores one value. It then restarts with correct clocks.
-Promises: OP17, OP18 (`status` shows wrong clocks; K36). Kind: wrong clocks on most servers at one start. The control has right clocks.
+Promises: OP17, OP18 (`status` shows wrong clocks). Kind: wrong clocks on most servers at one start. The control has right clocks.
 """
 
 import re

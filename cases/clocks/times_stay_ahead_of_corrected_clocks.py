@@ -1,4 +1,4 @@
-"""After the servers' clocks are corrected, a new checkpoint must have the right time (OP17; K36).
+"""After the servers' clocks are corrected, a new checkpoint must have the right time (OP17).
 
 Fault: all clocks are a year ahead at the first start. The control has right clocks.
 """

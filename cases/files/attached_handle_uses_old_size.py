@@ -1,4 +1,4 @@
-"""K16: a handle that attaches 3 s after a synced write reads that write (FS2).
+"""A handle that attaches 3 s after a synced write reads that write (FS2).
 
 Control: the file is exported after the write.
 Kind: plain use; the exported size counts as fresh at the attachment.

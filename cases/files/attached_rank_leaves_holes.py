@@ -1,4 +1,4 @@
-"""K18: after an attached rank is killed, a prefix of its sequential writes remains, without holes (FS5).
+"""After an attached rank is killed, a prefix of its sequential writes remains, without holes (FS5).
 
 Each round kills a process that writes from the offset 8 MiB of an empty file. In the first round it has written twice
 the 64 MiB that a file system may hold (FS21), and some round must leave bytes. Control: the process opens the file

@@ -1,4 +1,4 @@
-"""After a successful write and a barrier, another rank must read the written bytes, get an error, or be aborted (known bug K19).
+"""After a successful write and a barrier, another rank must read the written bytes, get an error, or be aborted.
 
 Rank 0's write succeeds, and its commit fails in a full pool. Rank 0 receives that error from a call that is not about
 the write: MPI_File_get_size, a read, or a read through a second handle. It then continues to the barrier. An abort must

@@ -1,4 +1,4 @@
-"""A Fortran put of a whole assumed-size array with the bounds `0:*` must store its elements, or be refused (known bug K6).
+"""A Fortran put of a whole assumed-size array with the bounds `0:*` must store its elements, or be refused.
 
 A compile error is a refusal, provided that the same program works with the section `values(0:3)`. A put that is refused
 at run time must store nothing. The control passes that section in both programs.

@@ -1,4 +1,4 @@
-"""A section of a `character(:)` array as `dimension_names` must be stored as given, or be refused (known bug K6).
+"""A section of a `character(:)` array as `dimension_names` must be stored as given, or be refused.
 
 gfortran 12 passes `names(3:4)` exactly as a whole array of its first two elements. The control has a fixed length.
 `save` makes the length on entry 0, so the wrong address does not depend on the stack.

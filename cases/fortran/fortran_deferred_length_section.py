@@ -1,4 +1,4 @@
-"""A Fortran put must store the elements of a section of a `character(:)` array, or be refused (known bug K6).
+"""A Fortran put must store the elements of a section of a `character(:)` array, or be refused.
 
 gfortran can pass `texts(3:6)` exactly as `texts(1:4)`. A refused put must store nothing. The control passes a section
 of an array of fixed length and shape, which must not be refused.

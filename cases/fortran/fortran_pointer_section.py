@@ -1,4 +1,4 @@
-"""A Fortran put must store the elements of a section of a component pointer, or be refused (known bug K6).
+"""A Fortran put must store the elements of a section of a component pointer, or be refused.
 
 Another procedure has associated the pointer with a component. A refused put must store nothing, and a put of the whole
 pointer must work. The control passes a section of a contiguous copy, which must not be refused.

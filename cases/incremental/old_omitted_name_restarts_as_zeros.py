@@ -3,7 +3,7 @@
 Step 1 stores `state` completely, not as incremental. Step 2 has 17,000 other variables, which step 3 omits. Step 4 puts
 one element of an incremental variable with a new name, and must commit. Step 5 defines `state` as incremental and puts
 one element. The run keeps one checkpoint.
-Promise: CK17 (known bug K12). Kind: plain use, no fault. The control has 100 other variables.
+Promise: CK17. Kind: plain use, no fault. The control has 100 other variables.
 """
 
 from support import IS_CONTROL, assert_equal, assert_success, capture_refusal, run_case

@@ -3,7 +3,7 @@
 The job opens the latest checkpoint and rejects it for its attribute, before or after it restarts from the one before.
 It then begins a later step, and puts one element of an incremental variable. After a refusal, the same put with a named
 base must succeed.
-Promise: CK16 (known bug K13). Kind: plain use, no fault. The control does not open the latest checkpoint.
+Promise: CK16. Kind: plain use, no fault. The control does not open the latest checkpoint.
 """
 
 from support import IS_CONTROL, assert_equal, assert_success, assert_true, capture_refusal, run_case

@@ -2,7 +2,7 @@
 
 The team copies one snapshot 14,000 times, 4,000 calls at a time, and so reaches its bound.
 Expected: each checkpoint of the other team succeeds within 4 s, or within ten times its longest time before.
-Promises: LI11, B6 (known bug K40).
+Promises: LI11, B6.
 Fault: none. The control makes as many calls, which renew one snapshot, eight at a time.
 """
 

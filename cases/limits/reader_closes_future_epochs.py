@@ -3,7 +3,7 @@
 The reader passes an epoch 300 days ahead to `Session::observe_epoch`, and lists its own container at that epoch.
 Expected: a file that another team writes afterwards has a modification time within an hour of the clock, and that
 team's read 200 days ahead gets `EpochInFuture`.
-Promises: OB4, SE2, SE3 (known bug K40).
+Promises: OB4, SE2, SE3.
 Fault: none. The control lists at the current time.
 """
 

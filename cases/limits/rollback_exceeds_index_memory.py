@@ -1,7 +1,7 @@
 """A rollback must keep the index memory within its limit and reserve, or be refused.
 
 Expected: no server's `index_memory_bytes` exceeds 1.25 times `index_memory`, with a tolerance of 5%.
-Promises: LI1, LI8 (known bug K29).
+Promises: LI1, LI8.
 Fault: none. The control takes the snapshots without the rollback.
 """
 

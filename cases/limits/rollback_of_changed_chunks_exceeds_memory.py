@@ -1,4 +1,4 @@
-"""A rollback of changed chunks must keep the index memory within its limit and reserve, or be refused (LI1, LI8; K29).
+"""A rollback of changed chunks must keep the index memory within its limit and reserve, or be refused (LI1, LI8).
 
 One byte of every chunk changes after the snapshot. Fault: none. The control leaves the rollback out.
 """

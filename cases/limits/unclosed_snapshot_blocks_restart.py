@@ -2,7 +2,7 @@
 
 A team pins the epoch that its last write returned, with `copy_snapshot`. The pool then restarts without one server.
 Expected: the snapshot is refused or harmless, and the other team reads its checkpoint.
-Promises: FM1, FM2, SE2 (known bug K40).
+Promises: FM1, FM2, SE2.
 Fault: a restart of the pool in which one server does not return. The control pins with `create_snapshot`.
 """
 

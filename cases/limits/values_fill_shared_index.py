@@ -1,7 +1,7 @@
 """A team with a quota must not be able to stop another team by storing small values.
 
 Expected: the first team's puts of 2 KiB values end with `NoSpace`, and the other team then writes a checkpoint.
-Promises: LI7, SE2 (a credential cannot suppress another container's writes; known bug K40).
+Promises: LI7, SE2 (a credential cannot suppress another container's writes).
 Fault: none. In the control the values have 64 KiB, so the quota counts them.
 """
 

@@ -2,7 +2,7 @@
 
 Each server stores about 250 MiB, so the delay is about 16 s. One server is killed, and the others restart every 10 s for a minute.
 Its stripes keep one parity for all that time. The control restarts them once.
-Promises: OP4 (K46; docs/operations/operations.md has the caveat). Kind: one crash, and repeated restarts.
+Promises: OP4 (docs/operations/operations.md has the caveat). Kind: one crash, and repeated restarts.
 """
 
 import signal

@@ -2,7 +2,7 @@
 
 The interval is 20 s, so a pass starts 20 s after a start and takes 10 s. The servers restart every 26 s, five times, which leaves
 30 s of scrubbing. The newest fragments of one server are corrupt, and must be found. The control restarts them every 34 s.
-Promises: OP15, FM12 (K28). Kind: one corrupt disk, and periodic restarts.
+Promises: OP15, FM12. Kind: one corrupt disk, and periodic restarts.
 """
 
 import time

@@ -1,4 +1,4 @@
-"""K15: a failed AIO write does not erase the bytes that another host has written and closed (FS4).
+"""A failed AIO write does not erase the bytes that another host has written and closed (FS4).
 
 The write fails with EFAULT inside the kernel, so the mount receives only the kernel's truncation to its stale size.
 Control: the same buffer is passed to `pwrite`.

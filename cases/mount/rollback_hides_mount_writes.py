@@ -1,4 +1,4 @@
-"""K11: after a rollback, a mount's acknowledged write beyond the file's first chunk is visible on return (FS13).
+"""After a rollback, a mount's acknowledged write beyond the file's first chunk is visible on return (FS13).
 
 The writer keeps the file open across the rollback, and writes at 1.5 GiB again. Its mount is then killed, so the size is
 never corrected. A refusal of the write also passes. Control: no rollback.

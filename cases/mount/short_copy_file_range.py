@@ -1,4 +1,4 @@
-"""K14: `copy_file_range` copies all bytes that another host has written and closed before the call.
+"""`copy_file_range` copies all bytes that another host has written and closed before the call.
 
 Control: the source grows through the same mount.
 Kind: plain use; the kernel limits the call to its own size.

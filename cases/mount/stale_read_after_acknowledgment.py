@@ -1,4 +1,4 @@
-"""K17: a read that starts after another host's acknowledged write returns that write (B3).
+"""A read that starts after another host's acknowledged write returns that write (B3).
 
 A C handle and a mount's descriptor each read a file sequentially, while another host overwrites the next block.
 Control: each reader syncs before its read.

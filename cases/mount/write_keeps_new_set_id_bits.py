@@ -1,4 +1,4 @@
-"""K39: an unprivileged write clears the set-user-ID bit that another host set after the writer's `open` (FS9).
+"""An unprivileged write clears the set-user-ID bit that another host set after the writer's `open` (FS9).
 
 Control: the bit is set through the writer's mount. The case needs root.
 Kind: plain use; the mount decides from cached attributes.

@@ -1,4 +1,4 @@
-"""An export to which a tool has added a `history` attribute must still restore names, types and fill values (known bug K21).
+"""An export to which a tool has added a `history` attribute must still restore names, types and fill values.
 
 The control imports the export unchanged.
 Promise: NC7. Kind: plain use; NCO and CDO add this attribute by default.

@@ -1,7 +1,7 @@
 """A running client must continue when its link to one server breaks, and also when the servers that carry its tunnels then fail.
 
 A firewall resets the client's connections to server 0 of six. Then servers 1 to 4 are paused, two at a time.
-Promises: FM1, FM6 (K24). Kind: one network fault and two paused servers. The control omits the firewall.
+Promises: FM1, FM6. Kind: one network fault and two paused servers. The control omits the firewall.
 """
 
 import signal

@@ -1,7 +1,7 @@
 """One broken link, between a client and one server, must fail no call.
 
 The client's packets to one of six servers are dropped. All other links work. The client reads a checkpoint and writes another.
-Promises: FM1, FM6 (K24; docs/use/guarantees.md lists it as outside the model). Kind: one ordinary network fault.
+Promises: FM1, FM6. Kind: one ordinary network fault.
 The control drops everybody's packets to that server, which is the larger fault.
 """
 

@@ -1,7 +1,7 @@
 """A client's link to one server that drops only large packets, as after an MTU mismatch, must fail no call.
 
 Connects and handshakes still succeed. The client writes and reads a checkpoint.
-Promises: FM1, FM6 (K24). Kind: one ordinary network fault.
+Promises: FM1, FM6. Kind: one ordinary network fault.
 CASE_CONTROL=1 drops all of the client's packets to that server, which is the larger fault.
 """
 

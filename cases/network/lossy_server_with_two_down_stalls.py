@@ -1,7 +1,7 @@
 """Checkpoints must succeed while one server of six loses 30% of its packets and two others are down.
 
 Each checkpoint of 32 MiB, with its verification, has 80 s. The control omits the packet loss.
-Promises: FM3 (a lossy server is no failure, so two others may fail meanwhile; K25). Kind: two crashes and one lossy link.
+Promises: FM3 (a lossy server is no failure, so two others may fail meanwhile). Kind: two crashes and one lossy link.
 """
 
 import signal

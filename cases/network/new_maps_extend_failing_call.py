@@ -2,7 +2,7 @@
 
 All index replicas of one group are killed, so a read cannot succeed. Another thread reads from another group, and another server
 restarts every 2 s. The control omits the restarts.
-Promises: OB12, CF11, FM4 (K45). Kind: more than two failures in a group, and one server in a restart loop.
+Promises: OB12, CF11, FM4. Kind: more than two failures in a group, and one server in a restart loop.
 """
 
 import signal

@@ -1,7 +1,7 @@
 """Writers that share a slow but working link must all complete, because their bytes keep arriving.
 
 400 processes on one host each `put` 64 KiB through an uplink of 4 Mbit/s, which takes about 2 minutes. The control has 200 Mbit/s.
-Promises: OB12, FM15, FM8 (K25). Kind: plain use over a congested link.
+Promises: OB12, FM15, FM8. Kind: plain use over a congested link.
 """
 
 from harness.namespaces import enter_network_namespace

@@ -2,7 +2,7 @@
 
 One of the two is the pool service's leader. Each checkpoint of 32 MiB, with its verification, has 80 s. The control loses all packets
 of the same links, which is the larger fault, and takes a few seconds.
-Promises: FM3, FM1, FM8 (K25). Kind: two lossy links.
+Promises: FM3, FM1, FM8. Kind: two lossy links.
 """
 
 import time

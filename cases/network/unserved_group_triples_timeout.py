@@ -1,7 +1,7 @@
 """A call to a group that is not served must fail after about one timeout, on an idle pool with a fast network.
 
 All index replicas of the only group are killed. The control stops all servers.
-Promises: OB12, CF11, FM4 (K45). Kind: more than two failures in a group.
+Promises: OB12, CF11, FM4. Kind: more than two failures in a group.
 """
 
 import signal

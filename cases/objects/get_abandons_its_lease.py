@@ -1,7 +1,7 @@
 """A long `get` whose first request for a lease fails must keep requesting it.
 
 Expected: the `get` has a lease once the pool service grants leases again.
-Promises: OB15 (known bug K33). Fault: other readers hold all the container's leases when the `get` starts.
+Promises: OB15. Fault: other readers hold all the container's leases when the `get` starts.
 """
 
 import subprocess

@@ -1,4 +1,4 @@
-"""A suspended `put` must succeed when it continues, although another host has replaced its array (OB13, OB14; K33).
+"""A suspended `put` must succeed when it continues, although another host has replaced its array (OB13, OB14).
 
 The suspended process has its own network namespace, as on another host. Its connections are relayed through Unix sockets.
 Fault: SIGSTOP of a client for about 6 s. The control does not stop it.

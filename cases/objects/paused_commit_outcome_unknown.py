@@ -1,7 +1,7 @@
 """A client that is paused while a failover interrupts its commits must get their results when it continues.
 
 Expected: all 48 concurrent puts succeed after the pause.
-Promises: FM1, OB12 (known bug K32).
+Promises: FM1, OB12.
 Fault: one server is killed, and the client is stopped for 130 s. The control stops the client for 5 s.
 """
 

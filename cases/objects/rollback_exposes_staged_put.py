@@ -1,7 +1,7 @@
 """After a rollback to a snapshot taken during a large `put`, every handle must read the snapshot's contents.
 
 The handles are opened before the `put`, after it, and after the rollback. The control takes the snapshot before the `put`.
-Promises: OB7, OB9, OB13 (K10). Kind: plain use.
+Promises: OB7, OB9, OB13. Kind: plain use.
 """
 
 import subprocess

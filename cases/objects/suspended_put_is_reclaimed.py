@@ -1,7 +1,7 @@
 """A `put` that is suspended for a few seconds must not be taken for a dead one.
 
 Expected: the suspended `put` succeeds when it continues, although another `put` of the same array ran meanwhile.
-Promises: OB13, OB14 (only one that is suspended for 10 minutes fails; known bug K33).
+Promises: OB13, OB14 (only one that is suspended for 10 minutes fails).
 Fault: SIGSTOP of a client for about 6 s. The control does not stop it.
 """
 

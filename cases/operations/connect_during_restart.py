@@ -1,7 +1,7 @@
 """A client that connects while the whole pool restarts must wait for it, within its timeout.
 
 Expected: a `put` that starts 3 s before the servers do succeeds.
-Promises: OB12, FM4 (known bug K33).
+Promises: OB12, FM4.
 Fault: a restart of all servers. The control starts the `put` after the servers.
 """
 

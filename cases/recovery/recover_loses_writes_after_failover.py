@@ -3,7 +3,7 @@
 Two of five servers are down while the other three fail over and acknowledge writes. Those three then lose only `pool/`; their
 fragments and index replicas are intact. The two return, and `pool recover` continues from their logs. The pool then restarts.
 A refusal is accepted. In the control the two return, and catch up, before the loss.
-Promises: B1, B5, FM11 (K7). Kind: the loss of three voters' state, which the command exists for.
+Promises: B1, B5, FM11. Kind: the loss of three voters' state, which the command exists for.
 """
 
 import shutil

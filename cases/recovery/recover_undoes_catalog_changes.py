@@ -4,7 +4,7 @@ After a power loss, three voters have lost `pool/`, and the other two have a cop
 first round, a container created. All fragments and index replicas are intact. The container may remain under another name that the
 command prints. A refusal is accepted, but the recovery must then succeed once the two voters have their current copies.
 In the control the first `pool recover` is refused because a server is stopped.
-Promises: B1, SE5, OP14 (K7). Kind: more than two failures, which the command exists for.
+Promises: B1, SE5, OP14. Kind: more than two failures, which the command exists for.
 """
 
 import shutil

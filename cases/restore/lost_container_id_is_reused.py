@@ -1,6 +1,6 @@
 """A credential must never reach a later container, also if the pool service has forgotten the credential's own container.
 
-Two voters return with old disks, two were down, and the fifth starts late, so the container `first` is forgotten (K1). The next
+Two voters return with old disks, two were down, and the fifth starts late, so the container `first` is forgotten. The next
 container, `second`, must be empty and must refuse the credential of `first`. A pool that waits for the fifth voter is accepted.
 Promises: SE2, FM2. Kind: two servers down, a full stop, two old disks, and a late start. The control leaves the disks current.
 """

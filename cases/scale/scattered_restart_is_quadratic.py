@@ -1,4 +1,4 @@
-"""One rank's restart of its tiny scattered patches must not cost more as the count of writers grows (K31).
+"""One rank's restart of its tiny scattered patches must not cost more as the count of writers grows.
 
 Each writer puts 300 patches of 32 bytes at random positions. One new process gets as many random patches, and measures
 its processor time. If that follows the count of writers, a restart of all ranks follows its square. In the control,

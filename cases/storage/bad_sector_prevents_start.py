@@ -1,4 +1,4 @@
-"""A server must start and join the pool although one block of its disk is permanently unreadable (FM8, FM12, OP10; K27).
+"""A server must start and join the pool although one block of its disk is permanently unreadable (FM8, FM12, OP10).
 
 The block is the first of the newest segment, which recovery reads. Its contents are redundant in the pool.
 Kind: one bad sector. The server exits at every start until an operator moves the file. The control has no bad sector.

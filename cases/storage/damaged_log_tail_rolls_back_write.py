@@ -1,4 +1,4 @@
-"""Damage to the last acknowledged batch on all index replicas must give the right value or an error (FM11, FM12, FM17, B5; K3).
+"""Damage to the last acknowledged batch on all index replicas must give the right value or an error (FM11, FM12, FM17, B5).
 
 All servers lose power directly after an acknowledged write, and one byte of that write is flipped in every segment file.
 Flushes are slow, and every write that is not flushed is lost, so only what precedes the acknowledgment survives. An error must

@@ -1,7 +1,7 @@
 """A server must start and serve if a disk that is added to it has a full file system (OP9, OP10, FM8, LI6).
 
 Its other disk works and has all of its data.
-Kind: one full file system, a variant of K23. The start moves half of the index replicas to the new disk, and waits for that
+Kind: one full file system. The start moves half of the index replicas to the new disk, and waits for that
 write without a bound or a log message. The control leaves the free space.
 """
 

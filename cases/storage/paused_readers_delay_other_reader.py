@@ -1,4 +1,4 @@
-"""While the ranks of a restart are paused, no call of another client may be pending for 4 s (FM5, FM15, B6; K44).
+"""While the ranks of a restart are paused, no call of another client may be pending for 4 s (FM5, FM15, B6).
 
 The ranks read a large array, and are stopped with SIGSTOP. Two other clients then read 8 MiB at a time: one that has
 connected before the ranks, and one that connects last.

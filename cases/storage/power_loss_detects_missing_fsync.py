@@ -1,4 +1,4 @@
-"""The power loss cases must detect servers that skip the `fsync` of directories (K51).
+"""The power loss cases must detect servers that skip the `fsync` of directories.
 
 The preloaded library makes that call return at once. Segments that the load has created are then lost.
 """

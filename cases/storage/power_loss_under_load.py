@@ -1,4 +1,4 @@
-"""Repeated power losses of all servers under load must lose no acknowledged data or catalog change (FM2; K51).
+"""Repeated power losses of all servers under load must lose no acknowledged data or catalog change (FM2).
 
 Unflushed blocks are torn, and directory entries without an `fsync` are lost. The control stops the servers normally.
 """

@@ -1,4 +1,4 @@
-"""A power loss of all servers under load must lose nothing acknowledged, also if two never return (FM2; K51).
+"""A power loss of all servers under load must lose nothing acknowledged, also if two never return (FM2).
 
 Unflushed blocks are torn, and directory entries without an `fsync` are lost. The control stops the servers normally.
 """

@@ -2,7 +2,7 @@
 
 A tool that copies each file and renames the copy over it (a defragmenter, `rsync`) runs on the directories of idle, running servers.
 A write is acknowledged 5 s later, and the servers restart. The control makes the copies but does not rename them.
-Promises: B1, FM9, FM11 (K9). Kind: an operator's mistake on all servers, without a failure.
+Promises: B1, FM9, FM11. Kind: an operator's mistake on all servers, without a failure.
 """
 
 import shutil

@@ -1,4 +1,4 @@
-"""A pool must restart and serve reads on file systems that another process has filled (LI3, LI6; K23).
+"""A pool must restart and serve reads on file systems that another process has filled (LI3, LI6).
 
 The run has small values, so each server's log is about 10 MiB, and for the last restart over 64 MiB. Each server has a file
 system of its own.

@@ -1,4 +1,4 @@
-"""While one disk of every server stalls writes but serves reads, stored data must stay readable (FM4, OP9; K26).
+"""While one disk of every server stalls writes but serves reads, stored data must stay readable (FM4, OP9).
 
 The second data directories share a file system that `fsfreeze` freezes, as a volume snapshot or a scheduled trim would.
 Kind: a correlated stall. Each server suspends its disk, which also refuses reads. The control does not freeze.

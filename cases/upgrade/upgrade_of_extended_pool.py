@@ -1,4 +1,4 @@
-"""A pool of 0.4.0 must open with all acknowledged data and catalog changes, and no partial write (K52).
+"""A pool of 0.4.0 must open with all acknowledged data and catalog changes, and no partial write.
 
 It was extended from six servers to ten, and then killed under load.
 """

@@ -1,4 +1,4 @@
-"""Elements that xarray has masked must be stored as the variable's fill value (known bug K21).
+"""Elements that xarray has masked must be stored as the variable's fill value.
 
 A field is read with xarray and put into the next checkpoint. The control passes it as a NumPy masked array.
 Promise: PY2 (masked elements are stored as the fill value). Kind: plain use.

@@ -1,4 +1,4 @@
-"""Zarr writes that bypass the wrapped methods must not undo another handle's acknowledged write (known bug K8).
+"""Zarr writes that bypass the wrapped methods must not undo another handle's acknowledged write.
 
 `Group.update_attributes_async` writes the stale handle's consolidated metadata back. A `CacheStore` answers the reload,
 so the write has no condition. `FusedCodecPipeline` replaces an edge chunk that another handle has appended to. The

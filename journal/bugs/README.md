@@ -174,7 +174,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [mount-exit-truncates-files](mount/mount-exit-truncates-files.md): An exiting mount refused writes but still truncated files.
 - [mount-forced-unmount](mount/mount-forced-unmount.md): A forced unmount stored a part of a write twice.
 - [mount-handled-signals](mount/mount-handled-signals.md): Handled signals ended calls that cannot be repeated.
-- [mount-interrupted-change](mount/mount-interrupted-change.md): A change took effect after `EINTR` (K20).
+- [mount-interrupted-change](mount/mount-interrupted-change.md): A change took effect after `EINTR`.
 - [mount-kernel-size](mount/mount-kernel-size.md): The kernel used an outdated size of a mounted file.
 - [mount-lookup-history](mount/mount-lookup-history.md): A thread's lookup history outlived its call.
 - [mount-mapping-error](mount/mount-mapping-error.md): Another process took a mapping's error.

@@ -1,6 +1,6 @@
 # Writes after a rollback lay outside the file
 
-**Found by.** A model, by reading (K11), and in a test for attached handles.
+**Found by.** A model, by reading, and in a test for attached handles.
 
 **Symptom.** After a rollback, an open handle's acknowledged write beyond the first chunk did not count in the size, and
 reappeared after a truncation and an extension.

@@ -1,6 +1,6 @@
 # Sequential writes left holes
 
-**Found by.** A model, by reading (K18), and in a test.
+**Found by.** A model, by reading, and in a test.
 
 **Symptom.** Readers saw later sequential writes and zeros for earlier ones, also after a crash.
 

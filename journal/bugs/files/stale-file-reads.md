@@ -1,6 +1,6 @@
 # File reads missed acknowledged writes
 
-**Found by.** A model, by reading (K16, K17), and in a test.
+**Found by.** A model, by reading, and in a test.
 
 **Symptom.** A read returned overwritten bytes, an old size, or the bytes of a removed file.
 

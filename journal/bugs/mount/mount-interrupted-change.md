@@ -1,4 +1,4 @@
-# A change took effect after `EINTR` (K20)
+# A change took effect after `EINTR`
 
 **Found by.** A model, by reading, and then reproduced.
 

@@ -1,6 +1,6 @@
 # The kernel used an outdated size of a mounted file
 
-**Found by.** A model, in a test, and by reading (K14, K15).
+**Found by.** A model, in a test, and by reading.
 
 **Symptom.** `lseek(SEEK_END)` returned an old size, so a write overwrote another host's record. A failed AIO write erased
 another host's bytes. `copy_file_range` and AIO reads ended early. After a file was shortened, mappings raised `SIGBUS`, and

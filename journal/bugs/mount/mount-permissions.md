@@ -1,6 +1,6 @@
 # Permissions were decided from cached attributes
 
-**Found by.** A model, in a test, and by reading (K39).
+**Found by.** A model, in a test, and by reading.
 
 **Symptom.** With `--allow-other`, a user opened a file after another host's `chmod 600`, and removed root's file from a
 sticky directory. A write kept new set-ID bits, or undid a concurrent `chmod`.

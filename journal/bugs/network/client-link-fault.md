@@ -1,6 +1,6 @@
 # One broken link between a client and a server failed the client's calls
 
-**Found by** models, in a review (K24) and in a test.
+**Found by** models, in a review and in a test.
 
 **Symptom.** A client that could not reach one of six servers failed after 30 s, although cutting that server off from everybody failed nothing.
 

@@ -1,6 +1,6 @@
 # Calls that had to fail took up to seven timeouts, and `connect` took none
 
-**Found by** models, in tests (K33, K45).
+**Found by** models, in tests.
 
 **Symptom.** With a timeout of 10 s, a read of an unserved group failed after 30 s, or 72 s while another server kept restarting. A revoked client
 timed out instead of getting `PermissionDenied`. `connect` failed at once during a restart of the pool.

@@ -1,6 +1,6 @@
 # Lossy servers of a small pool stalled checkpoints
 
-**Found by** a model, in a test (K25).
+**Found by** a model, in a test.
 
 **Symptom.** With 30% packet loss on two servers of eight, or on one of six while two were down, 32 MiB were not written in 80 s.
 

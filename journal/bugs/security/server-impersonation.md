@@ -1,6 +1,6 @@
 # A holder of a credential could impersonate a server
 
-**Found by** a model, in a review (K38).
+**Found by** a model, in a review.
 
 **Symptom.** A user who shared a credential, or had issued it, could bind a stopped server's port and serve the other holders false maps,
 data and acknowledgments.
