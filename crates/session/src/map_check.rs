@@ -99,6 +99,14 @@ fn choose_backup<'a>(map: &'a PoolMap, contact: &str, servers: &[(ServerId, Opti
     entries.filter(|(entry, _)| is_eligible(entry)).min_by_key(|&(_, time)| time).map(|(entry, _)| &*entry.address)
 }
 
+/// Returns the first reachable server of `entries`. The polled `contact` comes last, since it has just sent its map.
+fn choose_checked_server<'a>(
+    entries: impl Iterator<Item = &'a ServerEntry>,
+    contact: Option<&str>,
+) -> Option<&'a ServerEntry> {
+    entries.filter(|entry| entry.is_reachable()).min_by_key(|entry| Some(&*entry.address) == contact)
+}
+
 impl Session {
     /// Asks a random server for its map if a check is due. `is_queued` says that a server has recently reported progress.
     pub(crate) fn check_map_version(&self, is_queued: bool) {
@@ -112,8 +120,10 @@ impl Session {
         let mut servers = self.shared.data_connections.list_servers(map, None);
         servers.retain(|(_, unresponsive_time)| *unresponsive_time < Some(SUSPICION_TIMEOUT));
         let connected = iter_rotated(&servers).filter(|_| is_queued || servers.len() >= SAMPLE_CONNECTION_COUNT);
-        let mut entries = connected.filter_map(|&(server, _)| map.get_server(server)).chain(iter_rotated(&map.servers));
-        let Some(entry) = entries.find(|entry| entry.is_reachable()) else { return };
+        let contact = self.shared.maps.get_polled_contact(Duration::ZERO);
+        let entry = choose_checked_server(connected.filter_map(|&(id, _)| map.get_server(id)), contact.as_deref())
+            .or_else(|| choose_checked_server(iter_rotated(&map.servers), contact.as_deref()));
+        let Some(entry) = entry else { return };
         self.shared.runtime.spawn(self.clone().fetch_map_from(entry.address.clone(), map.version));
     }
 
@@ -195,7 +205,31 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
+    use epochstore_protocol::{Incarnation, ServerState};
+
     use super::*;
+
+    #[test]
+    fn check_asks_the_polled_contact_only_if_no_other_server_is_reachable() {
+        let entries = [("contact", ServerState::Up), ("down", ServerState::Down), ("other", ServerState::Up)].map(
+            |(address, state)| ServerEntry {
+                address: address.into(),
+                fault_domain: String::new(),
+                state,
+                incarnation: Incarnation(1),
+                changed_version: MapVersion(1),
+            },
+        );
+        for (range, contact, expected_address) in [
+            (0..3, Some("contact"), Some("other")),
+            (0..3, None, Some("contact")),
+            (0..2, Some("contact"), Some("contact")),
+            (1..2, None, None),
+        ] {
+            let entry = choose_checked_server(entries[range].iter(), contact);
+            assert_eq!(entry.map(|entry| &*entry.address), expected_address);
+        }
+    }
 
     #[test]
     fn checks_back_off_and_are_rare_while_other_requests_succeed_or_advance() {
