@@ -1,6 +1,7 @@
 //! An in-process pool with scripted faults. All servers share one map, one commit log and one table of fragments.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use epochstore_session::{Session, SessionOptions, Write, WriteOperation};
 use epochstore_stripe::verify_fragment;
 use epochstore_transport::{Credential, PayloadQueue, PoolFile, Responder, Service, serve};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::net::TcpSocket;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -382,15 +383,16 @@ pub struct MockPool {
     servers: Vec<ServerHandle>,
 }
 
+fn bind_socket(address: SocketAddr) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseport(true).unwrap();
+    socket.bind(address).unwrap();
+    socket
+}
+
 impl MockPool {
     pub fn start(server_count: u32) -> Self {
         let root_credential = Credential::generate_pool();
-        let bind_socket = |address| {
-            let socket = TcpSocket::new_v4().unwrap();
-            socket.set_reuseport(true).unwrap();
-            socket.bind(address).unwrap();
-            socket
-        };
         let reservations: Vec<_> = (0..server_count).map(|_| bind_socket("127.0.0.1:0".parse().unwrap())).collect();
         let addresses: Vec<_> = reservations.iter().map(|socket| socket.local_addr().unwrap().to_string()).collect();
         let make_entry = |address: &String| ServerEntry {
@@ -478,6 +480,12 @@ impl MockPool {
         let task = &mut self.servers[server.0 as usize].task;
         task.abort();
         assert!(task.await.unwrap_err().is_cancelled());
+    }
+
+    /// Replaces `server` with a listener that answers no handshake, like a stopped process. A paused mock server answers them.
+    pub async fn silence_server(&mut self, server: ServerId) -> TcpListener {
+        self.kill_server(server).await;
+        bind_socket(self.pool_file.servers[server.0 as usize].parse().unwrap()).listen(128).unwrap()
     }
 
     pub fn pause_server(&self, server: ServerId) {

@@ -178,16 +178,28 @@ async fn a_read_fails_if_its_down_holders_stay_silent() {
 #[tokio::test]
 async fn the_passes_of_a_read_share_one_timeout() {
     let timeout = std::time::Duration::from_secs(4);
-    let stripe = StoredStripe::store(SessionOptions { timeout, ..Default::default() }).await;
-    let holders = &stripe.location.holders[..3];
-    stripe.pool.lock_state().is_detection_enabled = false;
-    holders.iter().for_each(|&holder| stripe.pool.pause_server(holder));
-    stripe.pool.lock_state().mark_down(holders[0]);
-    stripe.session.refresh_map().await.unwrap();
-    let start_time = stripe.session.get_active_time();
-    assert!(matches!(stripe.verify_range(0, PAYLOAD_BYTES).await, Err(Error::DataUnreadable(_))));
-    let duration = stripe.session.get_active_time() - start_time;
-    assert!((timeout..2 * timeout).contains(&duration), "{duration:?}");
+    // With a delayed fragment, the first pass ends before the read's timeout, so a second pass asks the down holders.
+    for fragment_delay in [std::time::Duration::ZERO, timeout / 8] {
+        let mut stripe = StoredStripe::store(SessionOptions { timeout, ..Default::default() }).await;
+        let holders = stripe.location.holders.clone();
+        // With two down holders, the first pass fetches both parities. A new fragment or a handshake would be progress.
+        let mut listeners = Vec::new();
+        for &holder in &holders[..2] {
+            listeners.push(stripe.pool.silence_server(holder).await);
+            stripe.pool.lock_state().mark_down(holder);
+        }
+        stripe.session.refresh_map().await.unwrap();
+        holders[2..4].iter().for_each(|&holder| stripe.pool.pause_server(holder));
+        let deliver_fragment = async {
+            tokio::time::sleep(fragment_delay).await;
+            stripe.pool.resume_server(holders[3]);
+        };
+        let start_time = stripe.session.get_active_time();
+        let (result, ()) = tokio::join!(stripe.verify_range(0, PAYLOAD_BYTES), deliver_fragment);
+        assert!(matches!(result, Err(Error::DataUnreadable(_))), "{result:?}");
+        let duration = stripe.session.get_active_time() - start_time;
+        assert!((timeout..2 * timeout).contains(&duration), "{duration:?} with fragment_delay={fragment_delay:?}");
+    }
 }
 
 #[tokio::test]

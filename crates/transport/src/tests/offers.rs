@@ -58,11 +58,18 @@ async fn a_connection_with_only_cancelled_payloads_is_reset() {
     server.service.advertised_address.set(address.clone()).unwrap();
     let (connector, payload) = (Connector::new(server.derive_administrator()), vec![1; PAYLOAD_BYTES_MAX]);
     let send_offer = || connector.send_offer(&address, &create_store(), create_payload(&payload), Some(<_>::default()));
-    let (first, mut second) = (send_offer(), send_offer());
-    let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
-    let (mut server_reader, mut server_writer) = TcpStream::connect(&server.address).await.unwrap().into_split();
-    tokio::spawn(async move { tokio::io::copy(&mut server_reader, &mut client_writer).await });
-    limit_time(tokio::io::copy(&mut (&mut client_reader).take(32 << 10), &mut server_writer)).await.unwrap();
+    let (first, mut second, mut client_reader, _server_writer) = loop {
+        let (first, second) = (send_offer(), send_offer());
+        let (mut client_reader, mut client_writer) = limit_time(listener.accept()).await.unwrap().0.into_split();
+        let (mut server_reader, mut server_writer) = TcpStream::connect(&server.address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut server_reader, &mut client_writer).await });
+        let result = limit_time(tokio::io::copy(&mut (&mut client_reader).take(32 << 10), &mut server_writer)).await;
+        if result.is_ok_and(|byte_count| byte_count == 32 << 10) {
+            break (first, second, client_reader, server_writer);
+        }
+        // Through a relay, a handshake succeeds once the server has listened for longer than the handshake takes.
+        assert_contains(limit_time(first).await.unwrap_err(), "is relayed");
+    };
     drop(first);
     tokio::time::timeout(Duration::from_millis(100), &mut second).await.expect_err("the connection is still needed");
     drop(second);
