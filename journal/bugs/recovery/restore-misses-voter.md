@@ -18,6 +18,8 @@ configurations, and no longer prefers a recorded one that has a single log.
 - If the missed voter and two restored ones started first, they formed the quorum. They now wait if three servers lack a registration that the newest map has, which two old disks cannot explain.
 
 **Cost and limits.** In a pool of five, the missed voter and two restored ones alone equal a pool with two old disks, and start after 5 s. The restore must then be repeated.
+The same holds for copies of running servers if two servers failed or stopped before the others, because those two then equal failed servers with current disks.
+A test showed that after a sequential stop, and, since the log's marks count, after two kills 1.2 s before the others. Copies of stopped servers were still detected.
 The command keeps the missed voter's catalog, so containers and snapshots that
 were deleted after the backup stay deleted. With two missed voters, a test also saw stripes that lacked over two fragments.
 
