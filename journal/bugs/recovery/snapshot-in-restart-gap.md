@@ -9,7 +9,7 @@ A snapshot first closes the clock's epoch, and each of its eight attempts read t
 
 **Fix.** The next attempt proposes at least the refusal's horizon, which is the end of the gap. It costs nothing.
 
-**Test.** That seed, in `seeds_that_once_failed_pass`. No case with real servers shows it.
+**Tests.** That seed, in `seeds_that_once_failed_pass`, and the case `snapshot_in_restart_gap`, whose pool starts once with its clocks ahead and is killed before any write.
 
 Seed 8203693 still fails, through a fault of the model. Both groups adopted a restarted replica's log, and then refused a computed epoch in their gaps.
 The model allows that refusal only after all processes of each group's replicas have ended.
