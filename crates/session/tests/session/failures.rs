@@ -93,6 +93,8 @@ async fn stripes_that_wait_for_a_failed_server_do_not_block_other_groups() {
             true => pool.kill_server(victim).await,
             false => pool.pause_server(victim),
         }
+        // Substitutes would complete the waiting stripes after 0.8 s.
+        pool.lock_state().are_substitute_stores_held = true;
         let data = make_data(1, 100_000);
         tokio::select! {
             biased;

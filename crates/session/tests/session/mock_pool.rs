@@ -43,6 +43,8 @@ pub struct PoolState {
     /// These servers refuse every fragment.
     pub full_servers: Vec<ServerId>,
     pub refused_store_count: usize,
+    /// Whether only the regular members of a group answer its stores.
+    pub are_substitute_stores_held: bool,
     /// The grant in each receipt.
     pub window_bytes: u32,
     /// While this is set, receipts are not sent.
@@ -156,6 +158,12 @@ impl PoolState {
             Request::Fragment { request: FragmentRequest::Store(..), .. } if self.full_servers.contains(&server) => {
                 self.refused_store_count += 1;
                 Err(Error::NoSpace(format!("server {server} is full")))
+            }
+            Request::Fragment { request: FragmentRequest::Store(..), scope, .. }
+                if self.are_substitute_stores_held
+                    && self.placement.get_layout(scope.group).get_substitutes().contains(&server) =>
+            {
+                return self.held_responders.push(responder);
             }
             Request::Fragment { request: FragmentRequest::Store(copy, _), .. } => {
                 verify_fragment(copy.fragment, payload).unwrap();
@@ -418,6 +426,7 @@ impl MockPool {
             store_error: None,
             full_servers: Vec::new(),
             refused_store_count: 0,
+            are_substitute_stores_held: false,
             window_bytes: u32::MAX,
             held_receipts: None,
             are_stores_serialized: false,

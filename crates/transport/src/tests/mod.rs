@@ -176,7 +176,8 @@ async fn read_message<T: serde::de::DeserializeOwned>(stream: &mut TcpStream, ex
         let mut header = [0; HEADER_BYTES];
         limit_time(stream.read_exact(&mut header)).await.unwrap();
         let header = Header::parse_bytes(&header).unwrap();
-        if header.kind == FrameKind::ReadBacklog {
+        // These reports depend only on how long the server has waited.
+        if matches!(header.kind, FrameKind::ReadBacklog | FrameKind::Progress | FrameKind::Congestion) {
             stream.read_exact(&mut vec![0; header.message_bytes]).await.unwrap();
             continue;
         }
