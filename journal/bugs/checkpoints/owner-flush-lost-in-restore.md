@@ -23,6 +23,8 @@ Each handle now keeps the epoch of its last commit in each group. If the whole p
 A shared commit then raced with the rank's report. A model's test delayed the record and the report in a proxy, and the commit succeeded with the previous step's values.
 A close that the writer count includes now follows the record and the second check. A later restore that loses a put also loses the record, which the close counts.
 That costs each rank one more small commit per checkpoint, as a flush before its close already did.
+With a round trip of 0.5 s, a close took 1.6 s instead of 1.1 s. For 40,000 handles with one element each, a flush before each close, which stands in for
+this change, raised the CPU time of six servers from 34 to 45 s, or by 0.27 ms per rank. That was one run each, with debug assertions on a loaded host.
 
 | option | why it was rejected, by reading |
 |---|---|
