@@ -12,6 +12,7 @@ COMMANDS = [
     ["epochstore", "checkpoint", "export", "run", "archive"],
     ["epochstore", "checkpoint", "copy", "run", "destination"],
     [sys.executable, "-m", "epochstore", "export-netcdf", "run", "output.nc", "--cdf5"],
+    [sys.executable, "-m", "epochstore", "export-netcdf", "run", "part.nc", "--part", "0/1"],
 ]
 
 

@@ -62,8 +62,9 @@ def run_export(pool: epochstore.Pool, arguments: argparse.Namespace) -> None:
     try:
         checkpoint = run.open_checkpoint(arguments.step, id=arguments.id)
     except epochstore.NotFoundError:
-        # A step may have been repeated since the export, and only parts require that it is not.
-        has_identity = arguments.part or (arguments.cdf5 and arguments.id is not None)
+        # A step may have been repeated since the export, and only several parts require that it is not.
+        has_several_parts = arguments.part is not None and arguments.part[1] > 1
+        has_identity = has_several_parts or ((arguments.cdf5 or arguments.part) and arguments.id is not None)
         if not (has_identity and is_exported(arguments.file, run, arguments.step, arguments.id, arguments.variables)):
             raise
         print(f"{arguments.file} is complete")

@@ -10,7 +10,7 @@
 
 A model's test of the first fix found a false success. A job repeated a transferred step, retention deleted both checkpoints, and a new transfer with
 `--step` accepted the earlier one's result. The run keeps no record of deleted checkpoints, so a whole transfer now needs `--id` for this, and otherwise fails with `NotFound`.
-Parts already need `--id` if a step may repeat. The case is `transfer_of_deleted_step_accepts_earlier_result`.
+Parts already need `--id` if a step may repeat. A model's test of that fix found that `export-netcdf --part 0/1` still counted as a part; it is now a whole transfer, as in the other commands. The case is `transfer_of_deleted_step_accepts_earlier_result`.
 
 **Rejected.** Comparing the run's name and the step: the archive of an earlier container with that name would pass for the new one's.
 
