@@ -92,6 +92,11 @@ pub(crate) enum StoredTime {
         timestamp: Timestamp,
         marks: Vec<WriteMark>,
     },
+    /// Since format 7, an explicit time with only the mark of [`EXPORT_WRITER_ID`].
+    ExplicitExported {
+        timestamp: Timestamp,
+        explicit_time: SystemTime,
+    },
 }
 
 /// The `writer_id` of a mark that does not expire: the file has been exported, and attached handles write it without storing a

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use crate::error::reject_argument;
 use crate::format::{CHANGE_AKEY, MODE_MASK, Node, NodeKind, Record, decode_dated_record};
 use crate::size::FileSize;
-use crate::times::{NewTime, WriteInterval, find_modification_time};
+use crate::times::{NewTime, WriteInterval, decode_exported_timestamp, find_modification_time};
 use crate::{FileError, FileSystem, ObservedNode, Result};
 
 /// The properties of a node.
@@ -113,7 +113,7 @@ impl FileSystem {
         let mut modification_time = find_modification_time(&values[1..])?;
         let mut change_time = self.load_change_time(values[0].as_ref(), &values[1..]).await?;
         if needs_times && let Some(time) = self.load_attached_write_time(node, &record, values[1].as_ref()).await? {
-            modification_time = time.max(modification_time + Duration::from_micros(1));
+            modification_time = time;
             change_time = change_time.max(modification_time);
         }
         if let WriteInterval::Ended(end_time) = self.find_write_interval(values[1].as_ref(), epoch) {
@@ -163,7 +163,10 @@ impl FileSystem {
             transaction.require_value(&node.build_record_key(), (write_epoch != Epoch::ZERO).then_some(write_epoch))?;
             let mut record = old_record.clone();
             update(&mut record);
-            if record != old_record {
+            // Some puts of a time have a condition only on the record. They must not replace an export's mark unread.
+            let adds_export_mark =
+                matches!(time, Some(NewTime::Exported)) && decode_exported_timestamp(values[1].as_ref()).is_none();
+            if record != old_record || adds_export_mark {
                 transaction.put_dated_record(node, &record)?;
             }
             let has_put_time = match time {

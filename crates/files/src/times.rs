@@ -24,6 +24,7 @@ const MARK_COUNT_MAX: usize = 16;
 /// The time that [`Transaction::advance_time`] or [`FileSystem::update_record`] stores.
 #[derive(Clone, Copy)]
 pub(crate) enum NewTime {
+    /// This time. It keeps only the mark of [`EXPORT_WRITER_ID`].
     Explicit(SystemTime),
     /// The current time. Like the following ones, it keeps the marks of other writers until they expire.
     Current,
@@ -66,9 +67,14 @@ fn decode_marks(stored: Option<&Versioned<Bytes>>) -> Vec<WriteMark> {
 }
 
 /// Returns the timestamp of the value of a time key, if that has the mark of [`EXPORT_WRITER_ID`].
-fn decode_exported_timestamp(stored: Option<&Versioned<Bytes>>) -> Option<Timestamp> {
-    let Ok(StoredTime::Unsynced { timestamp, marks }) = decode_value(&stored?.value) else { return None };
-    marks.iter().any(|mark| mark.writer_id == EXPORT_WRITER_ID).then_some(timestamp)
+pub(crate) fn decode_exported_timestamp(stored: Option<&Versioned<Bytes>>) -> Option<Timestamp> {
+    match decode_value(&stored?.value).ok()? {
+        StoredTime::Unsynced { timestamp, marks } => {
+            marks.iter().any(|mark| mark.writer_id == EXPORT_WRITER_ID).then_some(timestamp)
+        }
+        StoredTime::ExplicitExported { timestamp, .. } => Some(timestamp),
+        _ => None,
+    }
 }
 
 fn build_marked_time(timestamp: Timestamp, marks: Vec<WriteMark>) -> StoredTime {
@@ -161,7 +167,8 @@ impl FileSystem {
         let time = timestamp.to_system_time() + epoch.to_unix_time().saturating_sub(timestamp.put_time.to_unix_time());
         // Otherwise the epochs have moved ahead of the wall clocks since the put.
         let is_plausible = time <= self.get_current_time() + WALL_TIME_TOLERANCE;
-        Ok((epoch > stored.epoch).then(|| if is_plausible { time } else { timestamp.convert_epoch(epoch) }))
+        let time = if is_plausible { time } else { timestamp.convert_epoch(epoch) };
+        Ok((epoch > stored.epoch).then(|| time.max(timestamp.to_system_time() + Duration::from_micros(1))))
     }
 
     /// Like [`find_change_time`], but a rollback counts with the time that it has stored.
@@ -217,7 +224,12 @@ impl Transaction<'_> {
         mut time: NewTime,
     ) -> Result<bool> {
         if let NewTime::Explicit(explicit_time) = time {
-            return self.put_time(key, Some(explicit_time)).and(Ok(true));
+            let timestamp = self.file_system.create_timestamp(Timestamp::default());
+            let value = match decode_exported_timestamp(stored) {
+                Some(_) => StoredTime::ExplicitExported { timestamp, explicit_time },
+                None => StoredTime::Dated { timestamp, explicit_time: Some(explicit_time) },
+            };
+            return self.put_value(key, &value).and(Ok(true));
         }
         let previous_time = stored.map(decode_time).transpose()?.unwrap_or_default().0.timestamp;
         if stored.is_some_and(|stored| stored.epoch.min(previous_time.put_time) > start_epoch) {
@@ -341,7 +353,11 @@ pub fn embed_value_time(akey: &[u8], stored: Versioned<Bytes>) -> Result<Bytes> 
     }
     // The copy's data can have a higher epoch than this value.
     if let Some(timestamp) = decode_exported_timestamp(Some(&stored)) {
-        return Ok(encode_value(&build_marked_time(timestamp, decode_marks(Some(&stored)))).into());
+        let value = match decode_time(&stored)?.1 {
+            None => build_marked_time(timestamp, decode_marks(Some(&stored))),
+            explicit_time => StoredTime::Dated { timestamp, explicit_time },
+        };
+        return Ok(encode_value(&value).into());
     }
     Ok(match decode_time(&stored)? {
         (PutTime { is_dated: true, .. }, _) => stored.value,
@@ -364,6 +380,9 @@ fn decode_time(stored: &Versioned<Bytes>) -> Result<(PutTime, ModificationTime)>
         StoredTime::Timestamped { put_time, explicit_time } => (convert_undated(put_time), explicit_time),
         StoredTime::Dated { timestamp, explicit_time } => (PutTime { timestamp, is_dated: true }, explicit_time),
         StoredTime::Unsynced { timestamp, .. } => (PutTime { timestamp, is_dated: true }, None),
+        StoredTime::ExplicitExported { timestamp, explicit_time } => {
+            (PutTime { timestamp, is_dated: true }, Some(explicit_time))
+        }
     })
 }
 

@@ -17,7 +17,7 @@ all ranks of a shared file conflict. Instead, a writer that loses a conflict, or
 An append or a truncation that has dropped its condition on the time, after three attempts, stores such a mark too.
 
 **Cost and limit.** An overwrite within 2 s of a creation costs one more commit. The time of an idle, unsynced file changes once, and so can that of a file whose updates have conflicted.
-An explicit time, as from `touch`, removes all marks, because it must not change by itself. An append without the condition can replace a mark that is over 1 s younger than its own.
+An explicit time, as from `touch`, removes these marks, because it must not change by itself. An append without the condition can replace a mark that is over 1 s younger than its own.
 
 **Attached handles** store no time, so their overwrites kept it until the exporter's next sync. An export now stores a mark that does not expire. Beside it, a reader asks the
 data's groups for the epoch of their last write, with a new query, and reports that epoch's time if it is above the stored value's. A backup stores that time, without the mark,
@@ -30,8 +30,12 @@ because a restore gives the data new epochs.
 | The data's epoch for every file | Restored files, also those of earlier releases, would get the time of the restore. |
 
 Writers pay nothing, and the export of a new file one commit. A `stat` of an exported file has a second round of requests, and a backup one per such file. A query of the size has none.
-An explicit time, or an append without the condition, can remove this mark too. A rollback gives the value the data's epoch or a higher one, so it restores the stored time.
+A rollback gives the value the data's epoch or a higher one, so it restores the stored time.
 An incremental backup has the time only if the value has changed since its base.
 
+An explicit time at first removed the export's mark too. It is now stored as `ExplicitExported`, which holds until the data has a higher epoch. That write's time replaces it,
+also one in the future. An explicit time, and an append after three attempts, have no condition on the old time, so they could still replace a mark that they had not read.
+The commit that adds the mark therefore also puts the file's record, on which both have a condition. A condition on the time was rejected, because appends could starve a `touch`.
+
 **Tests.** `killed_mount_hides_later_write`, `killed_mount_hides_overwrite_of_new_file`, `killed_mount_hides_write_after_other_sync`, `killed_mount_hides_write_after_other_append`,
-`attached_writer_keeps_modification_time` and `attached_write_time_is_stable`. The expected failure `attached_write_keeps_explicit_time` shows a limit.
+`attached_writer_keeps_modification_time`, `attached_write_time_is_stable`, `attached_write_keeps_explicit_time` and `attached_writes_replace_a_time_that_was_set_during_the_export`.

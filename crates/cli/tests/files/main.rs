@@ -5,10 +5,12 @@ mod byte_cache;
 pub mod common;
 mod consistency;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use epochstore_client::{ContainerOptions, Pool};
-use epochstore_files::{BufferLimits, Creation, FILE_BYTES_MAX, File, FileError, FileSystem, Node, OpenOptions};
+use epochstore_files::{
+    AttributeChanges, BufferLimits, Creation, FILE_BYTES_MAX, File, FileError, FileSystem, Node, OpenOptions,
+};
 use futures::FutureExt;
 use futures::future::join_all;
 use rand::rngs::StdRng;
@@ -75,6 +77,28 @@ async fn sync_after_cancelled_write_updates_modification_time() {
     assert!(synced_time > initial_time, "the contents changed without the modification time");
     file.sync_writes().await.unwrap();
     assert_eq!(file.get_metadata().await.unwrap().modification_time, synced_time);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attached_writes_replace_a_time_that_was_set_during_the_export() {
+    let cluster = start_cluster(&build_cluster_options(6));
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let container = pool.create_container("times", Default::default()).await.unwrap();
+    let tree = FileSystem::open(container, None, Default::default()).await.unwrap();
+    let explicit_time = SystemTime::now() + Duration::from_secs(86_400);
+    for index in 0..4 * RACE_COUNT {
+        let file = tree.open_path(format!("file-{index}").as_bytes(), OpenOptions::CREATE).await.unwrap();
+        let set_times = async {
+            for _ in 0..=index % 4 {
+                let changes = AttributeChanges { modification_time: Some(explicit_time), ..Default::default() };
+                tree.set_attributes(file.get_node(), changes).await.unwrap();
+            }
+        };
+        let (handle, ()) = tokio::join!(file.export_handle(), set_times);
+        tree.attach_file(handle.unwrap()).unwrap().write_through(0, b"data").await.unwrap();
+        let metadata = tree.get_metadata(file.get_node()).await.unwrap();
+        assert!(metadata.modification_time.max(metadata.change_time) < explicit_time, "index={index}: {metadata:?}");
+    }
 }
 
 async fn assert_read(file: &File, model: &[u8], offset: usize, length: usize) {
