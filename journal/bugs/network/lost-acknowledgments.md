@@ -24,5 +24,7 @@ Also, queue time no longer delays a replacement once the session has stalled for
 **Not done.** The server's bound still rises. It cannot tell these round trips from those of a queue, in which it also repeats packets that have arrived.
 
 **Cost.** One small packet per 3 s on a connection that has been silent for 8 s. A connection that waits in an advancing queue gets its reports sooner than that.
+The earlier replacement costs connects if all servers stall after a queue. With 80 queued writers and a pause of 22 s, there were 880 further SYNs (1 run) instead of 360 (2 runs).
+The bytes sent and the duration stayed within the range of the earlier runs.
 
 **Tests.** `a_silent_connection_sends_probes_once_a_progress_report_is_overdue`, and `a_connection_that_falls_silent_after_a_queue_is_replaced_before_the_timer_expires`.
