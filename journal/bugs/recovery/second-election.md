@@ -10,3 +10,7 @@ A voter that has just seen another's vote now waits 0.3 s and polls again. `seco
 
 A window remained, which a run of all tests showed in 1 of 180 starts: the later voter began its election 0.8 ms after the earlier one, before that one's vote request had arrived. Both had
 the same term, so the later deposed the winner, and the pool had no leader for 4 s. A voter now begins no first election within 0.1 s of its start. A cold start takes that much longer.
+
+Repeated runs on a saturated host showed another window, in 4 of 15 runs of 60 starts. A restarted leader announces its own failure, so the others
+choose a successor without it, while its own poll chooses itself. Only the 0.1 s separated the two campaigns. It now waits 0.3 s once if the others
+have a quorum without it, in which case the successor begins sooner. The case then passed 19 of 19 runs, at a somewhat lower load.

@@ -80,6 +80,7 @@ pub(super) fn is_successor_awaited(failed_leader: Vote, vote: Option<Vote>, has_
 pub(super) async fn run_elections(node: &Arc<Node>, voter: &Voter, raft: &Raft) -> Result<()> {
     let mut failed_leaders = voter.failed_leader.subscribe();
     let mut awaited_vote = voter.store.get_vote().filter(|vote| vote.committed);
+    let mut defers_to_successor = voter.store.get_vote().is_some_and(|vote| vote.leader_id.node_id == voter.id);
     let (mut observed_campaign, mut poller, start_time) = (None, StatusPoller::default(), Instant::now());
     loop {
         let failed_leader = failed_leaders.borrow_and_update().filter(|&leader| voter.awaits_successor(leader));
@@ -90,7 +91,9 @@ pub(super) async fn run_elections(node: &Arc<Node>, voter: &Voter, raft: &Raft) 
                 continue;
             }
             None if start_time.elapsed() < FIRST_CAMPAIGN_DELAY => POLL_INTERVAL.min(FIRST_CAMPAIGN_DELAY),
-            None => elect_first_leader(node, voter, raft, &mut poller, &mut awaited_vote).await,
+            None => {
+                elect_first_leader(node, voter, raft, &mut poller, &mut awaited_vote, &mut defers_to_successor).await
+            }
         };
         sleep(delay).await;
     }
@@ -103,6 +106,7 @@ async fn elect_first_leader(
     raft: &Raft,
     poller: &mut StatusPoller,
     awaited_vote: &mut Option<Vote>,
+    defers_to_successor: &mut bool,
 ) -> Duration {
     let poll = Poll::collect_statuses(node, voter, poller, None).await;
     if poll.statuses.values().any(|status| status.has_seen_leader) || poll.choose_candidate(|_| true) != Some(voter.id)
@@ -114,6 +118,11 @@ async fn elect_first_leader(
     let other_vote = voter.store.get_vote().filter(|vote| vote.leader_id.node_id != voter.id);
     if other_vote.is_some() && other_vote != *awaited_vote {
         *awaited_vote = other_vote;
+        return OTHER_CAMPAIGN_TIMEOUT;
+    }
+    // A restarted leader has announced its own failure, so the others elect a successor if they have a quorum without it.
+    let is_other_running = |id| id != voter.id && poll.statuses.contains_key(&id);
+    if is_quorum(&poll.membership, is_other_running) && std::mem::take(defers_to_successor) {
         return OTHER_CAMPAIGN_TIMEOUT;
     }
     start_campaign(voter, raft).await;
