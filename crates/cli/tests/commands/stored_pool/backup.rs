@@ -13,11 +13,14 @@ use epochstore_dataset::{CheckpointBase, DataType, Run, VariableDefinition};
 use epochstore_files::{AttributeChanges, FileSystem, Metadata, NodeKind, OpenOptions};
 
 use super::format_3::read_file;
+use super::format_7::{verify_narrow_checkpoint, write_narrow_checkpoint};
 use super::transfer::assert_equal_checkpoints;
 use super::{make_pattern, run_tar};
 use crate::common::backup::restore_container;
 use crate::common::{SCRATCH_DIRECTORY, build_cluster_options, start_cluster};
 
+/// The version of the descriptions that a backup writes.
+const BACKUP_FORMAT_VERSION: u8 = 2;
 const FILE_TIME: Duration = Duration::from_secs(1_000_000_000);
 
 pub async fn verify_backup(source: Container) {
@@ -63,8 +66,8 @@ async fn read_tree(container: &Container) -> BTreeMap<Vec<u8>, (Metadata, Vec<u8
     nodes
 }
 
-fn get_fixture_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/backup-format-1.tar.xz")
+fn get_fixture_path(version: u8) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/backup-format-{version}.tar.xz"))
 }
 
 /// Writes `values` at `start` of the variable `name`, which has four elements.
@@ -88,7 +91,8 @@ async fn read_variable(run: &Run, step: i64, name: &str) -> [u8; 4] {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "writes the fixture of a new format version"]
 async fn write_backup_fixture() {
-    assert!(!get_fixture_path().exists(), "the fixture is released and must not change");
+    let archive = get_fixture_path(BACKUP_FORMAT_VERSION);
+    assert!(!archive.exists(), "the fixture is released and must not change");
     let (cluster, directory) =
         (start_cluster(&build_cluster_options(5)), tempfile::tempdir_in(SCRATCH_DIRECTORY).unwrap());
     let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
@@ -104,10 +108,17 @@ async fn write_backup_fixture() {
     tree.create_directory(b"output").await.unwrap();
     let file = tree.open_path(b"output/log", OpenOptions::CREATE).await.unwrap();
     file.write_through(0, b"first and second").await.unwrap();
+    // Since version 2, the fixture has narrow tiles, and a written box that overlaps a punch.
+    let definition = ArrayDefinition::new(&[3, 3], 1).unwrap().with_chunk_shape(&[3, 3]).unwrap();
+    let overlap = container.create_array("overlap", definition.clone()).await.unwrap();
+    overlap.write(definition.select_all(), vec![1; 9]).await.unwrap();
+    write_narrow_checkpoint(&run).await;
     write_checkpoint(&run, 1, "total", (0, &[1, 2, 3, 4])).await;
     add_backup(&container, directory.path()).await;
 
     matrix.punch(Selection::new(&[1, 1], &[1, 2])).await.unwrap();
+    overlap.punch(Selection::new(&[0, 0], &[2, 3])).await.unwrap();
+    overlap.write(Selection::new(&[0, 1], &[3, 1]), vec![2; 3]).await.unwrap();
     container.delete_array("deleted").await.unwrap();
     object.punch_akey(b"dkey", b"removed").await.unwrap();
     file.set_size(5).await.unwrap();
@@ -120,19 +131,30 @@ async fn write_backup_fixture() {
     let replacement = container.begin_replacement("staged").await.unwrap();
     replacement.get_array().write_bytes(0, "staged").await.unwrap();
     add_backup(&container, directory.path()).await;
-    run_tar(directory.path(), "-caf", &get_fixture_path(), &["."]);
+    run_tar(directory.path(), "-caf", &archive, &["."]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn backup_of_format_1_restores_whole() {
+    verify_fixture(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_format_2_restores_whole() {
+    verify_fixture(2).await;
+}
+
+async fn verify_fixture(version: u8) {
     let (cluster, directory) =
         (start_cluster(&build_cluster_options(6)), tempfile::tempdir_in(SCRATCH_DIRECTORY).unwrap());
-    run_tar(directory.path(), "-xf", &get_fixture_path(), &[]);
+    run_tar(directory.path(), "-xf", &get_fixture_path(version), &[]);
     let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
     let container = restore_container(directory.path(), &pool, "restored").await;
 
     let matrix = [make_pattern(1, 8), vec![0; 4]].concat();
-    assert_eq!(read_arrays(&container).await, [("matrix".to_owned(), matrix)].into());
+    let mut expected_arrays = BTreeMap::from([("matrix".to_owned(), matrix)]);
+    expected_arrays.extend((version >= 2).then(|| ("overlap".to_owned(), vec![0, 2, 0, 0, 2, 0, 1, 2, 1])));
+    assert_eq!(read_arrays(&container).await, expected_arrays);
     assert!(container.list_unfinished_replacements().await.unwrap().is_empty());
     let keys = [(b"dkey", b"removed"), (b"dkey", b"striped")];
     let values =
@@ -143,7 +165,12 @@ async fn backup_of_format_1_restores_whole() {
 
     let run = Run::new(container);
     let checkpoints = run.list_checkpoints().await.unwrap();
-    assert!(checkpoints.iter().map(|info| (info.step, info.is_pinned)).eq([(1, true), (2, false)]), "{checkpoints:?}");
+    let expected = (version >= 2).then_some((0, false)).into_iter().chain([(1, true), (2, false)]);
+    assert!(checkpoints.iter().map(|info| (info.step, info.is_pinned)).eq(expected), "{checkpoints:?}");
+    if version >= 2 {
+        // A job that opens two steps has no default base, so this reads another container.
+        verify_narrow_checkpoint(&Run::new(restore_container(directory.path(), &pool, "narrow").await)).await;
+    }
     assert_eq!(run.get_retention().await, Ok(NonZeroU32::new(3)));
     assert_eq!(read_variable(&run, 2, "field").await, [5, 6, 7, 8]);
     run.open_checkpoint(Latest).await.unwrap().close().await;

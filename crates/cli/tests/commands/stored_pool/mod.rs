@@ -4,6 +4,7 @@ mod backup;
 mod format_3;
 mod format_4;
 mod format_6;
+mod format_7;
 mod transfer;
 mod upgrade;
 
@@ -111,6 +112,7 @@ async fn write_fixture() {
     format_3::write_checkpoints(&pool.create_container("streamed", Default::default()).await.unwrap()).await;
     format_6::write_container(&shell, &pool, format_6::CONTAINER_NAMES[0]).await;
     format_6::write_long_stream(&pool).await;
+    format_7::write_container(&pool, format_7::CONTAINER_NAMES[0]).await;
     format_6::write_in_maintenance(&shell, format_6::CONTAINER_NAMES[0]);
     format_3::force_service_snapshot(&pool.open_container("storm").await.unwrap()).await;
     format_6::end_maintenance(&shell);
@@ -129,6 +131,7 @@ async fn write_fixture() {
     format_4::write_truncated_file(&pool, "in-logs").await;
     format_6::write_container(&shell, &pool, format_6::CONTAINER_NAMES[1]).await;
     format_6::write_unfinished_copy(&pool).await;
+    format_7::write_container(&pool, format_7::CONTAINER_NAMES[1]).await;
     let container = pool.open_container("storm").await.unwrap();
     let object = container.open_object(ObjectId(1)).unwrap();
     object.put(b"dkey", b"inline", "small").await.unwrap();
@@ -210,6 +213,11 @@ async fn pool_of_format_6_opens_whole() {
     verify_fixture(6).await;
 }
 
+#[tokio::test]
+async fn pool_of_format_7_opens_whole() {
+    verify_fixture(7).await;
+}
+
 /// Release 3 wrote arrays 0 to 5 on five servers, and the others after an extension to 24, for which it had other layouts.
 #[test]
 fn extended_pool_of_format_3_opens_whole_and_moves_to_the_current_layouts() {
@@ -267,6 +275,12 @@ async fn verify_fixture(version: u16) {
             }
             format_6::verify_long_stream(&Pool::connect(directory.path().join("pool.toml")).await.unwrap()).await;
         }
+        if version >= 7 {
+            let pool = Pool::connect(directory.path().join("pool.toml")).await.unwrap();
+            for name in format_7::CONTAINER_NAMES {
+                format_7::verify_container(&pool, name).await;
+            }
+        }
     }
     let pool = Pool::connect(directory.path().join("pool.toml")).await.unwrap();
     if version >= 6 {
@@ -277,7 +291,8 @@ async fn verify_fixture(version: u16) {
             transfer::verify_transfers(pool.open_container(name).await.unwrap()).await;
         }
     }
-    for (name, first_version) in [("storm", 1), ("in-images", 3), ("streamed", 3), ("patched", 4)] {
+    let narrow_name = format_7::CONTAINER_NAMES[0];
+    for (name, first_version) in [("storm", 1), ("in-images", 3), ("streamed", 3), ("patched", 4), (narrow_name, 7)] {
         if version >= first_version {
             backup::verify_backup(pool.open_container(name).await.unwrap()).await;
         }
