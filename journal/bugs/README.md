@@ -252,6 +252,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [loss-evicts-readers](network/loss-evicts-readers.md): Packet loss made servers close their readers' connections.
 - [lossy-servers](network/lossy-servers.md): Lossy servers of a small pool stalled checkpoints.
 - [lost-acknowledgments](network/lost-acknowledgments.md): A writer behind a slow link timed out while its server's kernel backed off.
+- [map-check-asks-contact](network/map-check-asks-contact.md): A map check asked the contact whose map it doubted.
 - [no-tunnel-to-slow-server](network/no-tunnel-to-slow-server.md): A client's broken link to a slow server failed reads.
 - [partial-link-faults](network/partial-link-faults.md): Link faults that the tunnel did not bypass.
 - [queued-datagrams](network/queued-datagrams.md): A local queue made healthy servers exclude themselves.
@@ -446,6 +447,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 
 ## tests
 
+- [abort-races-with-process-check](tests/abort-races-with-process-check.md): A case's abort raced with the check of dead processes.
 - [audit-deducts-absent-wait](tests/audit-deducts-absent-wait.md): The audit excused a commit that had not waited for its worker.
 - [audit-put-after-block](tests/audit-put-after-block.md): The audit did not know two rules of a commit.
 - [checker-misses-lost-stripes](tests/checker-misses-lost-stripes.md): The checker could miss two deliberate bugs.
@@ -454,8 +456,10 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [overlap-coverage](tests/overlap-coverage.md): A test of power losses missed a situation on a busy host.
 - [overloaded-case-runner](tests/overloaded-case-runner.md): The fault cases overloaded their host.
 - [pytest-timeout](tests/pytest-timeout.md): The timeout of the Python tests asserted a speed.
+- [races-under-load](tests/races-under-load.md): Four tests failed on legitimate outcomes.
 - [skipped-sync-undetected](tests/skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.
 - [slow-server-extra-fragment](tests/slow-server-extra-fragment.md): A test counted one more fragment on a slow server.
+- [wait-constant-limits-case](tests/wait-constant-limits-case.md): The timeout of one wait was also the timeout of the whole case.
 
 ## xarray
 
