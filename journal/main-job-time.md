@@ -101,3 +101,8 @@ Servers [closed over 51,000 connections](bugs/network/loss-evicts-readers.md) fo
 
 The restart was slower than in the first run, and fetched 2.5 times the stored bytes. One run each cannot separate the changes from the machines.
 Between checkpoints 2 and 3, **two running racks were marked down** for 1 to 2 s each, one after the other. Whether their machines had stalled is unknown.
+
+## The release
+
+**Questions.** Does the code of release 0.7.0 complete the job twice in a row, now that stalled connections are replaced earlier and the detector's timeouts fall sooner? How does 0.6.0 compare on the same machines?
+One host can show neither the connects of 40,000 ranks nor unequal machines.
