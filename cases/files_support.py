@@ -53,8 +53,12 @@ def open_abort_files(pid):
 
     A descriptor cannot refer to a later connection.
     """
-    links = [link for link in Path(f"/proc/{pid}/fd").iterdir() if os.path.realpath(link) == "/dev/fuse"]
-    texts = [Path(f"/proc/{pid}/fdinfo/{link.name}").read_text() for link in links]
+    texts = []
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        # The process closes sockets meanwhile.
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(link) == "/dev/fuse":
+                texts.append(Path(f"/proc/{pid}/fdinfo/{link.name}").read_text())
     numbers = {re.search(r"fuse_connection:\s*(\d+)", text)[1] for text in texts}
     os.makedirs("connections", exist_ok=True)
     run_process("mount", "-t", "fusectl", "none", "connections", check=True)

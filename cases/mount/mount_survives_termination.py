@@ -7,11 +7,9 @@ Kind: plain use; the mount exits while one of its threads waits for a page whose
 
 import mmap
 import os
-import re
 import time
-from pathlib import Path
 
-from files_support import PROCESSES, mount_container
+from files_support import PROCESSES, mount_container, open_abort_files
 from harness.namespaces import enter_mount_namespace
 from support import IS_CONTROL, MIB, CaseFailure, run_case, run_process, wait_until
 
@@ -32,23 +30,7 @@ def write_repeatedly(path):
             file.write(b"y")
 
 
-def open_abort_files(pid):
-    """Open the control files of the mount's own connections. A descriptor cannot refer to a later connection."""
-    texts = [Path(f"/proc/{pid}/fdinfo/{link.name}").read_text() for link in list_device_links(pid)]
-    numbers = {re.search(r"fuse_connection:\s*(\d+)", text)[1] for text in texts}
-    run_process("mount", "-t", "fusectl", "none", "connections", check=True)
-    try:
-        return [os.open(f"connections/{number}/abort", os.O_WRONLY) for number in numbers]
-    finally:
-        run_process("umount", "-l", "connections")
-
-
-def list_device_links(pid):
-    return [link for link in Path(f"/proc/{pid}/fd").iterdir() if os.path.realpath(link) == "/dev/fuse"]
-
-
 def check_behaviour(pool):
-    os.mkdir("connections")
     for index in range(ROUND_COUNT):
         with mount_container(pool, f"mount{index}") as mount:
             if index == 0:

@@ -27,16 +27,28 @@ def list_backups(pool):
     return {it["id"] for it in servers if (it["index_memory_bytes"] or 0) >= INDEX_BYTES}
 
 
+def wait_for_backups(pool, predicate, timeout_seconds, message):
+    """Return the backups that satisfied `predicate`. A later status can omit one."""
+    samples = []
+
+    def check_sample():
+        samples.append(list_backups(pool))
+        return predicate(samples[-1])
+
+    assert_true(wait_until(check_sample, timeout_seconds), message)
+    return samples[-1]
+
+
 def check_behaviour(pool):
     pool.create_cluster("--groups", 1)
     values = pool.open_run().open_object(1)
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(lambda index: values.put(str(index), "", b"x" * VALUE_BYTES), range(VALUE_COUNT)))
-    assert_true(wait_until(lambda: len(list_backups(pool)) == 3, 30), "expected three backups")
-    backups = list_backups(pool)
+    backups = wait_for_backups(pool, lambda servers: len(servers) == 3, 30, "expected three backups")
     pool.kill_server(crashed := min(backups))
-    assert_true(wait_until(lambda: list_backups(pool) - backups, 60), "no substitute has the index")
-    (substitute,) = list_backups(pool) - backups
+    (substitute,) = (
+        wait_for_backups(pool, lambda servers: servers - backups, 60, "no substitute has the index") - backups
+    )
     pool.start_servers()
     pool.run_command("wait", "--all-up", "--timeout", 90)
     assert_true(wait_until(lambda: list_backups(pool) == backups, 60), "the first backups have not returned")

@@ -456,7 +456,7 @@ One entry per bug: its cause, the fixes tried, and its tests. Models found these
 - [overlap-coverage](tests/overlap-coverage.md): A test of power losses missed a situation on a busy host.
 - [overloaded-case-runner](tests/overloaded-case-runner.md): The fault cases overloaded their host.
 - [pytest-timeout](tests/pytest-timeout.md): The timeout of the Python tests asserted a speed.
-- [races-under-load](tests/races-under-load.md): Four tests failed on legitimate outcomes.
+- [races-under-load](tests/races-under-load.md): Tests failed on legitimate outcomes.
 - [skipped-sync-undetected](tests/skipped-sync-undetected.md): `check_detects_a_skipped_sync` could miss its deliberate bug.
 - [slow-server-extra-fragment](tests/slow-server-extra-fragment.md): A test counted one more fragment on a slow server.
 - [wait-constant-limits-case](tests/wait-constant-limits-case.md): The timeout of one wait was also the timeout of the whole case.

@@ -1,4 +1,4 @@
-# Four tests failed on legitimate outcomes
+# Tests failed on legitimate outcomes
 
 **Found** by a model that repeated the tests with real time on a loaded host. The product is unchanged, and so are the tests' limits.
 
@@ -10,3 +10,6 @@
 | `senders_that_pause_inside_granted_payloads_block_nobody_and_can_resume` | 2 of 166 | A server reports progress if a payload has advanced within 2 s, and the test expected the reply as the next frame. | The tests' frame reader skips such reports. |
 
 The first test fails if each pass starts its own timer, and the third if a stripe that waits for a lagging server keeps its in-flight permit.
+
+Two fault cases each failed once in their setup, in a full run beside other load. `failed_substitute_copies_index` waited for a status that showed the substitute, and then took it from another
+status, which did not. It now uses the first. The cases that end a mount listed its descriptors, and failed if it closed one meanwhile. They now skip that one.
