@@ -4,6 +4,8 @@
 
 **Why many machines.** One host allows 32,768 threads, and the job needs 80,000. The tail needs unequal machines that ranks and servers do not share.
 
+[The release's runs](#the-release) are the latest, and the only ones beside 0.6.0 on the same machines.
+
 **Answers.** The one run of 8709442d **completed without a failed call, and its restart verified all 307 GB**. Only the stopped rack was marked down. The phases took 2.1 to 3.6 times the limit, and the restart 29 s, which [three earlier runs](#earlier-runs-on-other-machines) had not completed.
 [A second run](#a-second-run) of a later commit completed too. The machines differ between runs: [the same fault at a quarter of the size](bugs/pool/restart-under-load.md#on-several-machines) cost 18 s on some and 34 s on others. Incompressible bytes were not run again.
 
@@ -106,3 +108,42 @@ Between checkpoints 2 and 3, **two running racks were marked down** for 1 to 2 s
 
 **Questions.** Does the code of release 0.7.0 complete the job twice in a row, now that stalled connections are replaced earlier and the detector's timeouts fall sooner? How does 0.6.0 compare on the same machines?
 One host can show neither the connects of 40,000 ranks nor unequal machines.
+
+**Answers.** 123dc2fb completed it **twice in a row without a failed call**, and both restarts verified all 307 GB. 0.6.0 then ran once on those machines, without the restart of all servers. Its checkpoints completed, and **its restart failed** after 93 s.
+The restarts took **66 and 89 s**, against 29 and 42 s in the two runs above, and miss their target. The method is the one above. Plain TCP sustained 9.4 GB/s, so the limits are 11.7 s for a checkpoint and 10.3 s for a restart.
+
+Each cell has run 1, run 2 and 0.6.0, in that order.
+
+| Times in seconds | Checkpoint 1 | 2: readers; all servers restarted, except with 0.6.0 | 3: readers, rack stopped | Restart, rack down |
+|---|---|---|---|---|
+| **Total** | **25.3 / 27.9** / 31.1 | **53.1 / 56.2** / 50.3 | **30.7 / 25.1** / 41.0 | **65.5 / 88.8** / failed |
+| Ratio to the limit | 2.2 / 2.4 / 2.7 | 4.5 / 4.8 / 4.3 | 2.6 / 2.1 / 3.5 | 6.4 / 8.6 / none |
+| Begin, defines and commit; or connect and open | 2.8 / 2.9 / 2.5 | 5.7 / 4.2 / 4.5 | 5.0 / 3.2 / 5.9 | 2.8 / 1.5 / 3.3 |
+| Transfer, client machines: 50% | 20 / 16 / 28 | 46 / 39 / 44 | 19 / 21 / 35 | 60 / 79 / 87 |
+| 90% | 20 / 16 / 29 | 47 / 40 / 45 | 25 / 21 / 35 | 61 / 84 / 89 |
+| The last | 22 / 25 / 29 | 47 / 52 / 46 | 26 / 22 / 35 | 63 / 87 / 89 |
+| Transfer, single ranks: 50% | 15 / 14 / 19 | 22 / 27 / 21 | 15 / 13 / 17 | 36 / 38 / 73 |
+| 99% | 20 / 20 / 28 | 42 / 38 / 41 | 19 / 21 / 34 | 59 / 78 / 87 |
+| Until 90% of the bytes had moved | 16 / 15 / 18 | 36 / 40 / 26 | 17 / 14 / 19 | 33 / 38 / 81 |
+| Client machines, %: user | 10 / 12 / 8 | 17 / 17 / 9 | 9 / 11 / 11 | 9 / 7 / 10 |
+| Kernel | 28 / 31 / 29 | 17 / 20 / 19 | 19 / 22 / 24 | 15 / 13 / 18 |
+| Idle | 47 / 41 / 51 | 55 / 49 / 56 | 59 / 53 / 50 | 63 / 70 / 57 |
+| Server machines, %: user | 13 / 15 / 9 | 14 / 14 / 13 | 13 / 16 / 16 | 11 / 10 / 12 |
+| Kernel | 27 / 29 / 21 | 27 / 28 / 25 | 25 / 27 / 28 | 19 / 17 / 24 |
+| Disk wait | 5 / 6 / 4 | 3 / 4 / 3 | 4 / 5 / 4 | 0 / 0 / 0 |
+| Idle | 35 / 29 / 51 | 43 / 34 / 42 | 41 / 35 / 34 | 58 / 62 / 50 |
+| GB that the ranks sent or received | 110 / 110 / 113 | 146 / 150 / 122 | 110 / 110 / 117 | 256 / 283 / 380 |
+| Ranks' connects, in millions | 1.0 / 1.1 / 0.8 | 3.1 / 3.7 / 0.5 | 0.8 / 0.7 / 0.4 | 2.3 / 2.5 / 3.0 |
+| New maps in the transfer | 3 / 4 / 13 | 9 / 9 / 34 | 6 / 5 / 14 | 12 / 17 / 23 |
+| Most servers down, with the 16 stopped ones | 0 / 0 / 0 | 0 / 0 / 32 | 16 / 16 / 16 | 21 / 31 / 48 |
+| Ranks' CPU s | 3,120 / 3,090 / 4,660 | 5,400 / 5,790 / 4,210 | 2,760 / 2,490 / 3,680 | 5,390 / 5,530 / none |
+| Readers: total | | 74 / 79 / 66 | 70 / 74 / 65 | |
+| A reader's get: median | | 0.2 / 0.3 / 0.3 | 0.4 / 0.5 / 0.4 | |
+| Its slowest 1% | | 12.9 / 20.0 / 7.4 | 6.2 / 6.8 / 5.9 | |
+
+The rest of each machine's time was stolen. **Every target at this size is missed**, and incompressible bytes were not run.
+
+**Why the last were last.** In the checkpoints without a restart of the servers, the last server machine had usually lost 44% to 64% of its time to other tenants, and received about 0.5 GB against a mean of 3.5.
+In both restarts, 90% of the bytes had moved in about half of the time, and the machines were then mostly idle. One server machine [collapsed under retransmissions](restart-overload.md#what-remains), the same in both runs: it had 0.7 and 1.1 million
+TCP timeouts, and sent 0.9 and 1.6 GB. Five and 15 of its running servers were marked down as not serving. With 0.6.0, one machine had 1.8 million timeouts.
+Whether the earlier replacement of stalled connections worsens that collapse was not measured, because the preceding code did not run on these machines. In run 1, five running servers of another machine were briefly marked down as silent.
