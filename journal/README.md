@@ -62,6 +62,7 @@ current ones.
 - [rank-processes](rank-processes.md): timelines and profiles of checkpoints and restarts, and the growing get buffer.
 - [rank-measurements](rank-measurements.md): every target for one process per rank, with its measured value.
 - [release-4-measurements](release-4-measurements.md): the fourth release on limited links, one disk and models' shapes, against its targets.
+- [release-7-checks](release-7-checks.md): what the last history check, audit, upgrades and new simulator seeds found in 0.7.0.
 - [release-6-checks](release-6-checks.md): what the last history check and new simulator seeds found in 0.6.0.
 - [release-3-measurements](release-3-measurements.md): the third release on one machine.
 - [release-2-measurements](release-2-measurements.md): the second release on one machine.
