@@ -26,6 +26,7 @@ current ones.
 - [long-tail](long-tail.md): why starved machines collapse, the ranks' first touches, and a late contact.
 - [unequal-racks](unequal-racks.md): a benchmark for one host in which racks have unequal and changing rates.
 - [unequal-racks-measurements](unequal-racks-measurements.md): every run of the work on the long tail on one host, against its targets.
+- [release-7-speed](release-7-speed.md): 0.7.0 beside 0.6.0 on one host, against the same targets, and what the fixes cost.
 - [standing-substitutes](standing-substitutes.md): every group has substitutes, and rebuild waits while the pool has load.
 - [moving-fragments](moving-fragments.md): a writer also offers an overdue fragment to a substitute, and sends it to the first that grants it.
 - [few-maps](few-maps.md): one policy for late and slow servers, with one map per fault domain.
