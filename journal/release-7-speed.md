@@ -67,3 +67,8 @@ No series alternated `f4d18d06` with the release, so this compares different mac
 The first changed as 0.6.0 did, and the second lies within its spread. **The restart of `large` may be a cost of the fixes after `5f456192`.** It was slower than 0.6.0 in all three pairs of series 2,
 and its ranks took 22.1 CPU seconds instead of 21.1. But it uses the shared virtual disk, and ranged from 3.2 to 4.1 s. The cause was not examined.
 The restart of `client-links` recovered from 15.2 s to 11.6 s.
+
+## The restart of `large`, repeated
+
+Six further alternating pairs on another machine did not repeat the loss of 19%. 0.6.0 took 3.37, 2.74, 2.68, 2.87, 2.81 and 4.24 s, and the release 3.07, 2.79, 2.86, 3.79, 3.34 and 2.79 s.
+The medians differ by 4%. Other tenants disturbed the last two runs of 0.6.0, and the fourth and fifth of the release.

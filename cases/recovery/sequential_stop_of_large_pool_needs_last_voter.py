@@ -8,6 +8,8 @@ The control makes no change during the stop. Promises: OP5, FM1. Kind: an ordina
 from harness.servers import ServerProcesses
 from support import IS_CONTROL, MIB, assert_true, run_case, verify_checkpoint, wait_until, write_checkpoint
 
+VOTER_COUNT = 5
+
 
 def check_behaviour(pool):
     servers = ServerProcesses(pool).adopt_cluster()
@@ -19,7 +21,9 @@ def check_behaviour(pool):
 
         def is_server_replaced(index=index):
             status = pool.get_status()
-            return index in status["down_servers"] and index not in status["service_voters"]
+            # The status omits a stopped voter before it has been replaced.
+            voters = status["service_voters"]
+            return index in status["down_servers"] and index not in voters and len(voters) == VOTER_COUNT
 
         assert_true(wait_until(is_server_replaced, 30), f"server {index} was not marked down and replaced")
     voters = sorted(pool.get_status()["service_voters"])

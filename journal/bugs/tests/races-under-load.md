@@ -13,3 +13,5 @@ The first test fails if each pass starts its own timer, and the third if a strip
 
 Two fault cases each failed once in their setup, in a full run beside other load. `failed_substitute_copies_index` waited for a status that showed the substitute, and then took it from another
 status, which did not. It now uses the first. The cases that end a mount listed its descriptors, and failed if it closed one meanwhile. They now skip that one.
+
+`sequential_stop_of_large_pool_needs_last_voter` failed once in a full run. It took a stopped voter for replaced once `status` omitted it, and then stopped a third of the five. It now waits for five other voters.
